@@ -427,6 +427,7 @@ components:
           minimum: 0
         fee_payer: { $ref: "#/components/schemas/Address" }
         dry_run: { type: boolean, default: false }
+        label: { type: string, description: Up to 64 bytes of text that the outcome keeps. }
     LiquidationAction:
       type: object
       additionalProperties: false
@@ -612,10 +613,12 @@ components:
         pinned_slot: { type: [integer, "null"], minimum: 0 }
         voters: { type: array, items: { type: string } }
         reason: { type: [string, "null"] }
-        time_ms: { type: [integer, "null"], description: "Unix time at which the outcome was recorded, or was first sent or closed if that is within 0.5 s." }
+        time_ms: { type: [integer, "null"], description: "The Unix time of the block of `slot`." }
         token: { type: [string, "null"], description: The name of the request's API token. }
         fee_payer: { type: [string, "null"] }
-        intent_id: { type: [string, "null"], description: Only in the reply of findOutcomes. }
+        intent_id: { type: [string, "null"] }
+        label: { type: [string, "null"] }
+        strategy: { type: [string, "null"], description: "The name of a custom strategy, or the kind of a built-in action." }
         has_failed:
           description: The ledger executed the transaction with an error. It paid its fee, and the id is used up.
           type: boolean

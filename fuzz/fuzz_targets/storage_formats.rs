@@ -3,7 +3,7 @@
 
 use quorate_storage::format::{
     ControlRecord, FRAME_HEADER_BYTES, FrameHeader, PAGE_BYTES, Page, RECORD_BYTES, RUN_HEADER_BYTES, RunHeader,
-    SEGMENT_HEADER_BYTES, decode_record, decode_segment_header, take_record,
+    SEGMENT_HEADER_BYTES, VerifiedRecord, decode_segment_header, take_record,
 };
 
 /// Returns a block of `length` bytes at address zero that starts with `data`.
@@ -17,7 +17,7 @@ fn create_block(data: &[u8], length: usize) -> Vec<u8> {
 fn decode_block(block: &[u8]) {
     let _ = ControlRecord::<5>::decode(block, *b"QRLG");
     let _ = RunHeader::decode(block);
-    let _ = decode_record(block, 0);
+    let _ = VerifiedRecord::decode(block, 0).map(|record| record.to_outcome(block, 0));
     let _ = decode_segment_header(block, 0);
     if let Ok(header) = FrameHeader::decode(block, 0, 0) {
         let _ = header.decode_payload(block);

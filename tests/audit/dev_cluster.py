@@ -15,7 +15,7 @@ from http_client import call_http
 
 BINARY = os.environ.get("QUORATE_BINARY", str(Path(__file__).resolve().parents[2] / "target/debug/quorate"))
 WAIT_TIMEOUT_S = 60
-SEGMENT_HEADER_BYTES, RECORD_BYTES = 12, 136
+SEGMENT_HEADER_BYTES, RECORD_BYTES, SEGMENT_CAPACITY = 128, 128, 1 << 18
 
 
 def wait_until(description: str, is_done: Callable[[], bool]) -> None:
@@ -67,7 +67,8 @@ class DevCluster:
         """Damages `count` records in each segment of a stopped executor's outcome store."""
         for path in Path(self.executors[name]["data_dir"], "outcomes").glob("*.segment"):
             content = bytearray(path.read_bytes())
-            record_count = (len(content.rstrip(b"\0")) - SEGMENT_HEADER_BYTES) // RECORD_BYTES
+            records = content[SEGMENT_HEADER_BYTES:][: SEGMENT_CAPACITY * RECORD_BYTES]
+            record_count = len(records.rstrip(b"\0")) // RECORD_BYTES
             for index in generator.sample(range(record_count), min(count, record_count)):
                 content[SEGMENT_HEADER_BYTES + index * RECORD_BYTES + generator.randrange(RECORD_BYTES)] ^= 0x10
             path.write_bytes(content)

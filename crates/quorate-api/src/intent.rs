@@ -26,6 +26,8 @@ pub struct Intent {
     pub pinned_slot: Option<Slot>,
     /// Executors vote and never send. A dry run does not consume `intent_id`.
     pub is_dry_run: bool,
+    /// Up to 64 bytes of text that the outcome keeps. An empty label is none.
+    pub label: Option<String>,
 }
 
 impl Intent {
@@ -38,6 +40,7 @@ impl Intent {
             window_ms: DEFAULT_WINDOW_MS,
             pinned_slot: None,
             is_dry_run: false,
+            label: None,
         }
     }
 
@@ -58,6 +61,7 @@ impl Intent {
             compute_unit_price: self.options.compute_unit_price,
             fee_payer: self.options.fee_payer.as_ref().map(encode_address),
             dry_run: self.is_dry_run,
+            label: self.label.clone(),
         }
     }
 }
@@ -110,6 +114,7 @@ impl TryFrom<proto::Intent> for Intent {
             window_ms: intent.window_ms.unwrap_or(DEFAULT_WINDOW_MS),
             pinned_slot: intent.pinned_slot,
             is_dry_run: intent.dry_run,
+            label: intent.label,
         })
     }
 }

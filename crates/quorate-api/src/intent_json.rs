@@ -31,6 +31,7 @@ struct IntentJson {
     compute_unit_price: Option<u64>,
     fee_payer: Option<Base58>,
     dry_run: Option<bool>,
+    label: Option<String>,
 }
 
 /// The keys of all kinds. Serde's tagged enums buffer their input, which loses the path of an error.
@@ -139,6 +140,7 @@ pub fn parse_intent_json(bytes: &[u8]) -> Result<Intent, ApiError> {
         window_ms: json.window_ms.unwrap_or(DEFAULT_WINDOW_MS),
         pinned_slot: json.pinned_slot,
         is_dry_run: json.dry_run.unwrap_or(false),
+        label: json.label,
     })
 }
 
@@ -254,6 +256,7 @@ pub fn format_intent_json(intent: &Intent) -> Value {
         "compute_unit_limit": intent.options.compute_unit_limit,
         "compute_unit_price": intent.options.compute_unit_price,
         "fee_payer": intent.options.fee_payer.map(|address| address.to_string()),
+        "label": intent.label,
         "dry_run": intent.is_dry_run.then_some(true),
     });
     json.as_object_mut().expect("the literal is an object").retain(|_, value| !value.is_null());

@@ -57,15 +57,15 @@ impl IntentStatus {
     pub fn from_answer(answer: Answer) -> Option<Self> {
         Some(match answer {
             Answer::Final {
-                outcome: Outcome { status, pinned_slot, action_hash, voters, details, .. },
+                outcome: Outcome { status, slot, pinned_slot, action_hash, voters, is_migrated, details, .. },
                 is_conflict,
             } => {
                 match status {
-                    OutcomeStatus::Submitted { signature, slot } => {
+                    OutcomeStatus::Submitted { signature } => {
                         let Execution { error, fee_lamports, solana_slot } = details.execution;
                         let execution_error = error.map(|error| error.to_string());
-                        // Release 0.1.0 stored no time, and a hash that includes the compute-unit price and limit.
-                        let is_comparable = !is_conflict || details.time_ms.is_some();
+                        // The hash of an earlier release may include the compute-unit price and limit.
+                        let is_comparable = !(is_conflict && is_migrated);
                         Self::Submitted {
                             signature,
                             // A block names neither the pin nor the action.
@@ -165,23 +165,26 @@ pub fn format_unnamed_id(id: NonZeroU32) -> String {
 impl proto::StoredOutcome {
     /// The caller fills in the names of the token and the fee payer.
     pub fn from_outcome(outcome: &Outcome, executor_names: &[String]) -> Self {
-        let (status, slot, reason) = match outcome.status {
-            OutcomeStatus::Submitted { slot, .. } => ("submitted", Some(slot), None),
-            OutcomeStatus::Refused { reason } => ("refused", None, Some(reason.to_string())),
+        let (status, reason) = match outcome.status {
+            OutcomeStatus::Submitted { .. } => ("submitted", None),
+            OutcomeStatus::Refused { reason } => ("refused", Some(reason.to_string())),
         };
+        let metadata = &outcome.details.metadata;
         let Execution { error, fee_lamports, solana_slot } = outcome.details.execution;
         Self {
             intent_key: outcome.key.to_string(),
             status: status.to_owned(),
             signature: outcome.get_signature().map(format_signature),
-            slot,
+            slot: (reason.is_none() || !outcome.is_migrated).then_some(outcome.slot),
             pinned_slot: outcome.pinned_slot,
             voters: list_names(outcome.voters, executor_names),
             reason,
             time_ms: outcome.details.time_ms.map(u64::from),
             token: None,
             fee_payer: None,
-            intent_id: None,
+            intent_id: metadata.get_intent_id().map(str::to_owned),
+            label: metadata.get_label().map(str::to_owned),
+            strategy: metadata.get_strategy().map(str::to_owned),
             has_failed: error.is_some(),
             execution_error: error.map(|error| error.to_string()),
             fee_lamports,

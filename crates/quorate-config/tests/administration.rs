@@ -181,6 +181,7 @@ fn executors_at_adjacent_steps_of_a_rotation_build_equal_bytes() {
             flags: Default::default(),
             token: None,
             body,
+            metadata: Default::default(),
         };
         builder.build(&request, &SlotWindow::from_snapshot(&market.get_snapshot(pinned_slot))).unwrap().bytes
     };

@@ -9,10 +9,7 @@ use quorate_storage::{
 };
 use quorate_wire::LogRecord;
 
-use crate::fingerprint::{
-    FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_progress, lacks_digest,
-};
-use crate::upgrade::{check_version_1_log, migrate_spending_file};
+use crate::fingerprint::{FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_progress};
 
 pub struct DiskFiles {
     pub log: Log,
@@ -26,12 +23,11 @@ impl DiskFiles {
         directory: &DataDirectory,
         listener: &(impl LogListener + Clone + Sync),
         store_options: StoreOptions,
-        has_retention: bool,
     ) -> anyhow::Result<(Self, Replay)> {
         let open_store =
             |options| start_threads(Placement::Idle, || OutcomeStore::open_with_options(directory, options));
         let (store, log) = std::thread::scope(|scope| {
-            let log_thread = scope.spawn(|| open_log(directory, listener, has_retention));
+            let log_thread = scope.spawn(|| open_log(directory, listener));
             let store = open_store(store_options);
             (store, log_thread.join().expect("opening the log does not panic"))
         });
@@ -41,15 +37,10 @@ impl DiskFiles {
             tracing::error!("the log has lost its last records; a cold start now needs every executor");
             directory.invalidate_location()?;
         }
-        let is_first_digest = lacks_digest(&fingerprints, &records);
-        if is_first_digest && directory.has_recovered_at_path() {
-            tracing::warn!("the data directory is from before an upgrade; a cold start now needs every executor");
-            directory.invalidate_location()?;
-        }
         log.start_witness(gap_index.is_some())?;
         let has_disk_moved = directory.has_moved();
         // The segments beside a run of another history count only if the log's digest proves them whole.
-        let provable = fingerprints.last().filter(|fingerprint| fingerprint.has_digest());
+        let provable = fingerprints.last();
         let has_foreign_run = store.as_ref().is_err_and(StorageError::is_mixed_histories) && provable.is_some();
         let mut store = report_corruption(match has_foreign_run {
             true => open_store(StoreOptions { rebuilds_foreign_runs: true, ..store_options }),
@@ -58,19 +49,12 @@ impl DiskFiles {
         let required_proof = provable.filter(|_| has_foreign_run || has_disk_moved);
         if let Some(opened) = &store
             && !(check_fingerprints(opened, &fingerprints, &records, gap_index.is_some())?
-                && required_proof.map_or(Ok(true), |fingerprint| opened.is_proven_by(fingerprint))?
-                && !(is_first_digest && report_corruption(opened.find_duplicate_key())?.flatten().is_some()))
+                && required_proof.map_or(Ok(true), |fingerprint| opened.is_proven_by(fingerprint))?)
         {
             tracing::error!("the log and the outcome store are from different histories, as after a partial restore");
             store = None;
         }
-        // Nothing on this disk shows that the store has what such a log claims, so only the peers can.
-        let is_store_unverified = is_first_digest || fingerprints.iter().any(|fingerprint| fingerprint.is_unverified);
-        if is_store_unverified {
-            tracing::info!("the outcomes of an earlier release are compared with those of every peer");
-        }
-        let fingerprints = FingerprintWriter::new(is_store_unverified);
-        records.extend(migrate_spending_file(directory, &log)?);
+        let fingerprints = FingerprintWriter::default();
         if let Some(damage) = assess_disk_damage(&mut records, gap_index, store.as_ref().map(OutcomeStore::get_count)) {
             tracing::error!("{damage}");
             let mut batch = RecordBatch::new();
@@ -91,7 +75,7 @@ impl DiskFiles {
         directory.claim_location()?;
         let is_formatted = directory.get_state() == DirectoryState::Formatted;
         let replay = replay_log(records, is_formatted, store.get_count());
-        let replay = Replay { has_disk_moved, is_store_unverified, ..replay };
+        let replay = Replay { has_disk_moved, ..replay };
         store.import(&replay.outcomes)?;
         Ok((Self { log, store, fingerprints }, replay))
     }
@@ -107,39 +91,32 @@ struct OpenedLog {
 }
 
 /// A corrupt log is replaced with an empty one.
-fn open_log(
-    directory: &DataDirectory,
-    listener: &(impl LogListener + Clone + Sync),
-    has_retention: bool,
-) -> anyhow::Result<OpenedLog> {
+fn open_log(directory: &DataDirectory, listener: &(impl LogListener + Clone + Sync)) -> anyhow::Result<OpenedLog> {
     let open = || start_threads(Placement::LastCpu, || Log::open(directory, listener.clone()));
     if let Some((log, batch)) = report_corruption(open())? {
-        let (records, fingerprints) =
-            (decode_records(&batch, has_retention)?, Vec::from_iter(find_last_fingerprint(&batch)));
+        let (records, fingerprints) = (decode_records(&batch)?, Vec::from_iter(find_last_fingerprint(&batch)));
         return Ok(OpenedLog { log, records, gap_index: None, fingerprints });
     }
     let salvaged = salvage_log(directory)?;
     // The gap may hide every later progress. Any other discarded record would count twice.
     let discarded = salvaged.discarded.iter().filter_map(|bytes| LogRecord::decode(bytes).ok());
     let mut records = Vec::from_iter(discarded.filter(is_progress).last());
-    let before_gap = decode_records(&salvaged.before_gap, has_retention)?;
+    let before_gap = decode_records(&salvaged.before_gap)?;
     let discarded_fingerprint =
         find_last_fingerprint(&salvaged.discarded).filter(|_| !before_gap.iter().any(is_progress));
     records.extend(before_gap);
     let gap_index = records.len();
-    records.extend(decode_records(&salvaged.after_gap, has_retention)?);
+    records.extend(decode_records(&salvaged.after_gap)?);
     let kept_fingerprints = [&salvaged.before_gap, &salvaged.after_gap].into_iter().filter_map(find_last_fingerprint);
     let fingerprints = discarded_fingerprint.into_iter().chain(kept_fingerprints).collect();
     directory.begin_log_replacement()?;
     Ok(OpenedLog { log: open()?.0, records, gap_index: Some(gap_index), fingerprints })
 }
 
-fn decode_records(batch: &RecordBatch, has_retention: bool) -> anyhow::Result<Vec<LogRecord>> {
+fn decode_records(batch: &RecordBatch) -> anyhow::Result<Vec<LogRecord>> {
     let records: Result<Vec<_>, _> =
         batch.iter().filter(|bytes| !is_fingerprint(bytes)).map(LogRecord::decode).collect();
-    let records = records.context("cannot decode a log record")?;
-    check_version_1_log(batch, &records, has_retention)?;
-    Ok(records)
+    records.context("cannot decode a log record")
 }
 
 /// Logs a corruption and returns `None` for it.

@@ -60,7 +60,12 @@ impl ReplySink for SimulatingSink {
         let is_queued = matches!(reply, Reply::Answer(Answer::DryRunCertified { .. }))
             && self
                 .jobs
-                .try_send(Job { request: self.request.clone(), waiter: self.waiter.clone(), reply, deadline })
+                .try_send(Job {
+                    request: self.request.clone(),
+                    waiter: self.waiter.clone(),
+                    reply: reply.clone(),
+                    deadline,
+                })
                 .is_ok();
         if !is_queued {
             self.waiter.send_reply(reply);

@@ -5,11 +5,10 @@
 //! progress record in the same append, so neither damage nor a truncation leaves a progress without it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use quorate_rules::Incarnations;
 use quorate_storage::{OutcomeStore, RecordBatch, StorageError, StoreFingerprint};
 use quorate_types::Slot;
 use quorate_wire::LogRecord;
@@ -21,7 +20,11 @@ pub fn is_fingerprint(record: &[u8]) -> bool {
 }
 
 pub fn find_last_fingerprint(batch: &RecordBatch) -> Option<StoreFingerprint> {
-    batch.iter().filter(|record| is_fingerprint(record)).last().map(|record| StoreFingerprint::decode(&record[1..]))
+    batch
+        .iter()
+        .filter(|record| is_fingerprint(record))
+        .last()
+        .and_then(|record| StoreFingerprint::decode(&record[1..]))
 }
 
 /// Returns whether `store` matches each of the log's `fingerprints`. A gap may hide the newest retention watermark.
@@ -31,15 +34,6 @@ pub fn check_fingerprints(
     records: &[LogRecord],
     has_gap: bool,
 ) -> Result<bool, StorageError> {
-    if store.expects_digest()
-        && records.iter().any(is_progress)
-        && !fingerprints.iter().any(StoreFingerprint::has_digest)
-    {
-        // The progress that records a loss has no fingerprint, and relies on no outcome.
-        return Ok(
-            records.iter().rfind(|record| is_progress(record)) == Some(&LogRecord::PersistentState(Box::default()))
-        );
-    }
     let floors = records
         .iter()
         .map(|record| if let LogRecord::PersistentState(progress) = record { progress.retention_watermark } else { 0 });
@@ -49,16 +43,8 @@ pub fn check_fingerprints(
     })
 }
 
-/// Returns whether an executor has run on the log, and only with releases that log no digest.
-pub fn lacks_digest(fingerprints: &[StoreFingerprint], records: &[LogRecord]) -> bool {
-    let is_from_start = |record: &LogRecord| matches!(record, LogRecord::PersistentState(progress) if progress.incarnations != Incarnations::default());
-    records.iter().any(is_from_start) && !fingerprints.iter().any(StoreFingerprint::has_digest)
-}
-
 #[derive(Default)]
 pub struct FingerprintWriter {
-    /// See [`StoreFingerprint::is_unverified`].
-    is_unverified: AtomicBool,
     /// The synced count that `fingerprint` covers. Its lock is held during reads.
     synced_count: Mutex<Option<u64>>,
     fingerprint: ArcSwapOption<StoreFingerprint>,
@@ -67,15 +53,6 @@ pub struct FingerprintWriter {
 }
 
 impl FingerprintWriter {
-    pub fn new(is_unverified: bool) -> Self {
-        Self { is_unverified: is_unverified.into(), ..Self::default() }
-    }
-
-    /// Must follow the store's sync of every peer's outcomes.
-    pub fn mark_verified(&self) {
-        self.is_unverified.store(false, Ordering::Release);
-    }
-
     /// Reads a new fingerprint unless the last one covers the synced outcomes.
     pub fn update_fingerprint(&self, store: &OutcomeStore) -> Result<(), StorageError> {
         let (mut covered_count, synced_count) = (self.synced_count.lock(), Some(store.get_synced_count()));
@@ -102,10 +79,7 @@ impl FingerprintWriter {
     }
 
     pub fn encode_fingerprint(&self, batch: &mut RecordBatch) {
-        // In this order, a fingerprint without the flag covers the outcomes that were copied.
-        let is_unverified = self.is_unverified.load(Ordering::Acquire);
-        if let Some(mut fingerprint) = self.fingerprint.load().as_deref().cloned() {
-            fingerprint.is_unverified = is_unverified;
+        if let Some(fingerprint) = self.fingerprint.load().as_deref() {
             batch.push_with(|output| {
                 output.push(RECORD_TAG);
                 fingerprint.encode(output);

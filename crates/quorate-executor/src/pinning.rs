@@ -59,7 +59,7 @@ fn apply_pins(driver: &ProcessDriver, request: &Request, tables: &TableEntries) 
     let market_price = driver.ledger.get_solana().map_or(0, |solana| solana.get_market_price());
     let tip_accounts = driver.ledger.get_solana().into_iter().flat_map(|solana| solana.iter_tip_accounts());
     let body = pin_body(&request.body, market_price, max_fee_lamports, tables, tip_accounts);
-    Request { body: body.unwrap_or_else(|_| request.body.clone()), ..*request }
+    Request { body: body.unwrap_or_else(|_| request.body.clone()), ..request.clone() }
 }
 
 fn is_too_large(driver: &ProcessDriver, request: &Request) -> bool {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use quorate_api::proto::{CapStatus, FeePayerStatus, Period};
+use quorate_api::proto::{CapStatus, FeePayerStatus};
 use quorate_config::{ExecutorConfig, PublicKey};
 use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
 use quorate_ledger::{RejectionCause, SendFailure};
@@ -52,12 +52,7 @@ impl StatusSources<'_> {
             submitted_count: counters.submitted_count,
             failed_count: counters.failed_count,
             retained_since_ms: self.estimate_retained_since_ms(),
-            refilled_periods: (driver.disk.refills.list_periods_ms().into_iter())
-                .map(|period| Period {
-                    since_ms: period.start,
-                    until_ms: period.end.min(self.node.get_timestamp_us() / 1000),
-                })
-                .collect(),
+            refilled_periods: Vec::new(),
             refusal_counts: counters
                 .refusal_counts
                 .iter()

@@ -4,7 +4,6 @@ use std::fmt;
 use std::str::FromStr;
 
 use quorate_api::ApiError;
-use quorate_storage::VERSION_1_EPOCH;
 use quorate_types::ExecutorIndex;
 
 /// The text is `v2.EXECUTOR.SEQUENCE.EPOCH`. Each store has its own order, and the epoch identifies it.
@@ -26,14 +25,11 @@ impl FromStr for OutcomeCursor {
 
     fn from_str(text: &str) -> Result<Self, ApiError> {
         let parse = || {
-            let mut parts = text.splitn(4, '.');
-            let (version, executor_index) = (parts.next()?, parts.next()?.parse().ok()?);
+            let mut parts = text.strip_prefix("v2.").or(text.strip_prefix("v1."))?.splitn(3, '.');
+            let executor_index = parts.next()?.parse().ok()?;
             let next_sequence = parts.next()?.parse().ok()?;
-            let epoch = match version {
-                "v1" => VERSION_1_EPOCH,
-                "v2" => u64::from_str_radix(parts.next()?, 16).ok()?,
-                _ => return None,
-            };
+            // A cursor of the first release ends with a key, and matches no epoch.
+            let epoch = u128::from_str_radix(parts.next()?, 16).ok()?.try_into().unwrap_or(0);
             Some(Self { executor_index, next_sequence, epoch })
         };
         let expected = "\"earliest\", \"latest\" or a next_cursor";

@@ -6,8 +6,7 @@ use std::time::Duration;
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
-use quorate_storage::{OutcomeFilter, VERSION_1_EPOCH};
-use quorate_types::{IntentKey, TokenId};
+use quorate_types::{IntentKey, OutcomeFilter, TokenId};
 use tokio::time::Instant;
 
 use crate::cursor::OutcomeCursor;
@@ -39,9 +38,8 @@ impl OutcomeReader {
             "latest" => store.get_synced_count(),
             text => {
                 let OutcomeCursor { executor_index, next_sequence, epoch } = text.parse()?;
-                let is_valid = executor_index == service.settings.executor_index
-                    && store.has_kept_prefix(epoch, next_sequence)
-                    && (epoch != VERSION_1_EPOCH || has_previous_key(&service, &caller, text, next_sequence).await?);
+                let is_valid =
+                    executor_index == service.settings.executor_index && store.has_kept_prefix(epoch, next_sequence);
                 if !is_valid {
                     let name = service.settings.get_executor_name();
                     let message = format!("cursor {text:?} does not match the outcome store of {name}");
@@ -50,7 +48,12 @@ impl OutcomeReader {
                 next_sequence
             }
         };
-        let filter = OutcomeFilter { since_ms, until_ms, token: token.as_deref().map(TokenId::from_name) };
+        let filter = OutcomeFilter {
+            since_ms,
+            until_ms,
+            token: token.as_deref().map(TokenId::from_name),
+            ..OutcomeFilter::default()
+        };
         Ok(Self { service, caller, filter, next_sequence })
     }
 
@@ -60,11 +63,13 @@ impl OutcomeReader {
         while store.get_synced_count() <= self.next_sequence && Instant::now() < deadline {
             tokio::time::sleep_until(deadline.min(Instant::now() + POLL_INTERVAL)).await;
         }
-        let Self { filter, next_sequence, .. } = *self;
+        let (filter, next_sequence) = (self.filter.clone(), self.next_sequence);
         let search = move |service: &Service| {
             check_ready(&service.get_engine_state())?;
             let (store, names) = (service.engine.get_outcome_store(), service.update_names());
-            let page = store.search(next_sequence, max_length, &filter).map_err(report_disk_error)?;
+            let page = store
+                .search(next_sequence..store.get_synced_count(), max_length, &filter)
+                .map_err(report_disk_error)?;
             let (executor_index, executor_names) = (service.settings.executor_index, &service.settings.executor_names);
             let cursor = OutcomeCursor { executor_index, next_sequence: page.next_sequence, epoch: store.get_epoch() };
             Ok(OutcomePage {
@@ -82,19 +87,6 @@ impl OutcomeReader {
         self.next_sequence = page.position;
         Ok(page)
     }
-}
-
-/// Format version 1 did not record a store's starts. Its cursors end with the key of the outcome before them instead.
-async fn has_previous_key(
-    service: &Arc<Service>,
-    caller: &Caller,
-    cursor: &str,
-    next_sequence: u64,
-) -> Result<bool, ApiError> {
-    let Some(sequence) = next_sequence.checked_sub(1) else { return Ok(true) };
-    let scan = move |service: &Service| service.engine.get_outcome_store().scan(sequence, 1).map_err(report_disk_error);
-    let page = service.run_read(caller, scan).await?;
-    Ok(page.outcomes.iter().all(|(_, outcome)| cursor.ends_with(&outcome.key.to_string())))
 }
 
 impl Service {
@@ -123,7 +115,7 @@ impl Service {
             for (key, bound_slot, intent_id) in keys {
                 if let Some(outcome) = store.read(key).map_err(report_disk_error)? {
                     let outcome = names.describe_outcome(&outcome, &service.settings.executor_names);
-                    found.outcomes.push(StoredOutcome { intent_id, ..outcome });
+                    found.outcomes.push(StoredOutcome { intent_id: intent_id.or(outcome.intent_id), ..outcome });
                 } else if bound_slot.is_some_and(|slot| slot < service.get_engine_state().retention_watermark) {
                     found.outside_retention_ids.extend(intent_id);
                 }

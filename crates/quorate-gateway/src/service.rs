@@ -181,7 +181,7 @@ impl Service {
         Ok(Explanation {
             intent_id,
             intent_key: key.to_string(),
-            reason_description: outcome.and_then(|outcome| match outcome.status {
+            reason_description: outcome.as_ref().and_then(|outcome| match outcome.status {
                 OutcomeStatus::Refused { reason } => Some(reason.to_description().to_owned()),
                 OutcomeStatus::Submitted { .. } => None,
             }),

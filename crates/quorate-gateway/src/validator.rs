@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
 use quorate_transaction::ActionValidator;
-use quorate_types::{IntentKey, Request, RequestFlags, Slot, TokenId};
+use quorate_types::{IntentKey, MAX_LABEL_BYTES, Request, RequestFlags, RequestMetadata, Slot, TokenId};
 use quorate_wire::MAX_FEED_LAG_SLOTS;
 use tokio::sync::watch;
 
@@ -92,6 +92,7 @@ impl RequestValidator<'_> {
             deadline_ms: triggered_at_ms.min(self.time_ms + self.max_time_lag_ms) + u64::from(intent.window_ms),
             flags: RequestFlags { is_slot_bound: bound_slot.is_some(), is_dry_run: intent.is_dry_run },
             token: Some(token),
+            metadata: RequestMetadata::from_action(&intent.intent_id, intent.label.as_deref(), &intent.action),
             body,
         })
     }
@@ -161,6 +162,17 @@ pub(crate) fn validate_window(intent: &Intent) -> Result<(), ApiError> {
     match intent.window_ms {
         1..=MAX_WINDOW_MS => Ok(()),
         window_ms => Err(ApiError::from_field("window_ms", window_ms, format_args!("1 to {MAX_WINDOW_MS}"))),
+    }
+}
+
+pub(crate) fn validate_label(intent: &Intent) -> Result<(), ApiError> {
+    match intent.label.as_ref().map_or(0, String::len) {
+        0..=MAX_LABEL_BYTES => Ok(()),
+        length => Err(ApiError::from_field(
+            "label",
+            format_args!("{length} bytes"),
+            format_args!("at most {MAX_LABEL_BYTES} bytes"),
+        )),
     }
 }
 

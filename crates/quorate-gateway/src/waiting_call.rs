@@ -87,7 +87,7 @@ impl WaitingCall {
     pub fn convert_reply(&self, service: &Service, reply: Reply) -> Result<IntentStatus, ApiError> {
         let Self { key, kind, .. } = self;
         if let CallKind::Rejected(intent) = kind
-            && let Some(result) = intent.resolve_reply(service, reply, self.may_have_outcome(service))
+            && let Some(result) = intent.resolve_reply(service, reply.clone(), self.may_have_outcome(service))
         {
             return result;
         }

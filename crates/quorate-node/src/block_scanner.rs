@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use quorate_rules::FeePayerAddress;
-use quorate_types::{Execution, FeePayerId, IntentKey, Outcome, Signature, Slot};
+use quorate_types::{BlockTime, Execution, FeePayerId, IntentKey, Outcome, Signature};
 use quorate_voting::{Event, PREFETCH_BATCH_COUNT};
 use quorate_wire::Landing;
 
@@ -35,29 +35,29 @@ impl BlockEntry {
 }
 
 impl<D: Driver> Node<D> {
-    /// Applies the final block of `slot`, whose transactions with an intent address are `entries`. The driver
+    /// Applies the final `block`, whose transactions with an intent address are `entries`. The driver
     /// passes the blocks after [`Task::ScanBlocks`](super::Task::ScanBlocks) in order, and omits none that has a landing.
-    pub async fn scan_block(&self, slot: Slot, entries: impl Iterator<Item = BlockEntry>) {
-        let (has_unknown, digest) = self.store_landings(slot, entries).await;
-        self.landing_digests.lock().add_block(slot, digest);
-        self.broadcast_input(|| ShardInput::Block { slot });
+    pub async fn scan_block(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) {
+        let (has_unknown, digest) = self.store_landings(block, entries).await;
+        self.landing_digests.lock().add_block(block.slot, digest);
+        self.broadcast_input(|| ShardInput::Block(block));
         if has_unknown {
             // A replay of many blocks runs no faster than the disk.
             self.driver.sync_log().await;
         }
     }
 
-    /// Gives the landings among `entries` outcomes, but does not count the final block of `slot` as followed, so
+    /// Gives the landings among `entries` outcomes, but does not count the final `block` as followed, so
     /// `entries` may be incomplete.
-    pub async fn record_landings(&self, slot: Slot, entries: impl Iterator<Item = BlockEntry>) {
-        self.store_landings(slot, entries).await;
+    pub async fn record_landings(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) {
+        self.store_landings(block, entries).await;
     }
 
     /// Returns whether any landing had no outcome yet, and the digest of all.
-    async fn store_landings(&self, slot: Slot, entries: impl Iterator<Item = BlockEntry>) -> (bool, u64) {
+    async fn store_landings(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) -> (bool, u64) {
         let has_receipts = !self.driver.get_ledger_delay().lacks_receipts;
         let delay_us = self.cluster.max_round_trip_us / if has_receipts { 1 } else { 2 } + BLOCK_DELAY_MARGIN_US;
-        if let Some(remaining_us) = delay_us.checked_sub(self.driver.get_slot_age_us(slot)) {
+        if let Some(remaining_us) = delay_us.checked_sub(self.driver.get_slot_age_us(block.slot)) {
             self.driver.sleep(remaining_us).await;
         }
         let (mut unknown, mut digest) = (self.create_shard_batches(), 0_u64);
@@ -73,7 +73,7 @@ impl<D: Driver> Node<D> {
                 match self.read_repaired_outcome(landing.key).await {
                     // A shard would wait for a repair, although the block shows what the damaged record was.
                     None if self.has_inherited_damage(landing.key) => {
-                        self.import_inherited_outcomes(&[self.create_outcome(slot, landing)]).await;
+                        self.import_inherited_outcomes(&[landing.to_outcome(block)]).await;
                     }
                     None => unknown.push(landing.key.to_prefix(), *landing),
                     Some(outcome) if outcome.get_signature() == Some(&landing.signature) => {
@@ -88,8 +88,8 @@ impl<D: Driver> Node<D> {
         }
         let start_sequence = self.driver.get_store_status().outcome_count;
         let has_unknown = unknown.iter_mut().any(|(_, landings)| !landings.is_empty());
-        if has_unknown && !self.try_import_landings(slot, &mut unknown).await {
-            self.pass_landings(slot, &mut unknown).await;
+        if has_unknown && !self.try_import_landings(block, &mut unknown).await {
+            self.pass_landings(block, &mut unknown).await;
         }
         for landing in unknown.iter_mut().flat_map(|(_, landings)| &*landings) {
             if Some(landing.key) > unvoted_key
@@ -103,40 +103,35 @@ impl<D: Driver> Node<D> {
             if has_unknown {
                 self.record_incomplete_outcomes(start_sequence);
             }
-            self.driver.send_to_router(&mut vec![RouterInput::UnvotedLanding((slot, key))]);
+            self.driver.send_to_router(&mut vec![RouterInput::UnvotedLanding((block.slot, key))]);
         }
         (has_unknown, digest)
     }
 
-    fn create_outcome(&self, slot: Slot, landing: &Landing) -> Outcome {
-        let mut outcome = landing.to_outcome(slot);
-        outcome.details.time_ms = (self.get_cluster_time_us() / 1000).try_into().ok();
-        outcome
-    }
-
     /// Stores `landings` as a recovery's copy does, without the shards and the log. Returns false unless the recovery has
     /// waited for long. No vote of this executor can land then.
-    async fn try_import_landings(&self, slot: Slot, landings: &mut ShardBatches<Landing>) -> bool {
-        if slot <= self.last_logged_slot.load(Ordering::Relaxed) {
+    async fn try_import_landings(&self, block: BlockTime, landings: &mut ShardBatches<Landing>) -> bool {
+        if block.slot <= self.last_logged_slot.load(Ordering::Relaxed) {
             return false;
         }
         let is_import_allowed = self.is_import_allowed.read().await;
         if *is_import_allowed {
             let landings = landings.iter_mut().flat_map(|(_, landings)| &*landings);
-            let outcomes = Vec::from_iter(landings.map(|landing| self.create_outcome(slot, landing)));
+            let outcomes = Vec::from_iter(landings.map(|landing| landing.to_outcome(block)));
             self.driver.import_outcomes(&outcomes).await;
-            let create_event = |outcome: &Outcome| RouterInput::Event(outcome.key, Event::UnknownLanding { slot });
+            let create_event =
+                |outcome: &Outcome| RouterInput::Event(outcome.key, Event::UnknownLanding { slot: block.slot });
             self.driver.send_to_router(&mut outcomes.iter().map(create_event).collect());
         }
         *is_import_allowed
     }
 
-    async fn pass_landings(&self, slot: Slot, landings: &mut ShardBatches<Landing>) {
+    async fn pass_landings(&self, block: BlockTime, landings: &mut ShardBatches<Landing>) {
         let max_count = landings.iter_mut().map(|(_, landings)| landings.len()).max().unwrap_or(0);
         for chunk_index in 0..max_count.div_ceil(LANDING_CHUNK_COUNT) {
             for (shard_index, landings) in landings.iter_mut() {
                 let landings = landings.chunks(LANDING_CHUNK_COUNT).nth(chunk_index).unwrap_or_default().to_vec();
-                self.driver.send_to_shard(shard_index, &mut vec![ShardInput::Landings { slot, landings }]);
+                self.driver.send_to_shard(shard_index, &mut vec![ShardInput::Landings { block, landings }]);
             }
             self.query_shards(ShardInput::Flush).await;
         }

@@ -1,7 +1,7 @@
 //! The content of the shards' and the router's queues.
 
 use futures::channel::oneshot;
-use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_voting::{BuildId, BuildResult, Event, ReturnedPeers};
 use quorate_wire::{
     Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Membership, Message, Rejection, Reply,
@@ -43,7 +43,7 @@ pub enum ShardInput<W> {
     Protected(Ticket),
     Receipt {
         key: IntentKey,
-        slot: Slot,
+        block: BlockTime,
     },
     Lookup {
         key: IntentKey,
@@ -53,13 +53,11 @@ pub enum ShardInput<W> {
     /// The state of a new slot is available for builds.
     NewSlot,
     Landings {
-        slot: Slot,
+        block: BlockTime,
         landings: Vec<Landing>,
     },
-    /// Every landing through `slot` has been passed on.
-    Block {
-        slot: Slot,
-    },
+    /// Every landing through this block has been passed on.
+    Block(BlockTime),
     ReturnedPeers(Box<ReturnedPeers>),
     Restore(UnfinishedIntent),
     Flush(oneshot::Sender<()>),

@@ -11,7 +11,7 @@ use quorate_membership::{
 };
 use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
-use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, Slot};
 use quorate_voting::Event;
 use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Ticket};
 
@@ -465,7 +465,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     let range_start = uncompared_start.unwrap_or(self.tracker.create_checkpoint(followed_slot));
                     self.tracker.set_uncompared_start(range_start);
                     self.node.landing_digests.lock().start_scan(followed_slot, range_start);
-                    self.node.broadcast_input(|| ShardInput::Block { slot: followed_slot });
+                    self.node.broadcast_input(|| ShardInput::Block(BlockTime { slot: followed_slot, time_ms: 0 }));
                     self.tasks.push_back(Task::ScanBlocks { followed_slot });
                 }
                 Effect::RescanBlocks { slots } => self.tasks.push_back(Task::RescanBlocks { slots }),

@@ -50,13 +50,16 @@ fn create_transfer(token_name: &str, lamports: u64) -> RequestSummary {
         action_hash: ActionHash(1),
         signature_head: Some((&create_signature(lamports)).into()),
         charge: vec![(Resource::Fee, FEE_LAMPORTS), (Resource::Transfer, lamports)],
+        metadata: Default::default(),
     }
 }
 
 fn create_landing(intent_id: &str, lamports: u64) -> Outcome {
     Outcome {
         key: IntentKey::from_intent_id(intent_id),
-        status: OutcomeStatus::Submitted { signature: create_signature(lamports), slot: 2 },
+        status: OutcomeStatus::Submitted { signature: create_signature(lamports) },
+        slot: 2,
+        is_migrated: false,
         pinned_slot: None,
         action_hash: None,
         voters: ExecutorSet::EMPTY,

@@ -45,7 +45,6 @@ pub struct Vote {
 pub struct Close {
     /// The latest expiry of any vote that the author may have cast.
     pub max_expiry_slot: Slot,
-    #[serde(with = "reason_number")]
     pub reason: RefusalReason,
     /// The author has restarted, or some of its ballots have not arrived. Those that are missing count as unknown, not
     /// as absent.
@@ -92,20 +91,5 @@ impl Record {
     pub fn get_max_expiry_slot(&self) -> Slot {
         let vote_expiries = self.ballots.iter().flatten().map(|vote| vote.version.expiry_slot);
         vote_expiries.chain(self.close.map(|close| close.max_expiry_slot)).max().unwrap_or(0)
-    }
-}
-
-/// Encodes a refusal reason as its stable number.
-mod reason_number {
-    use quorate_types::RefusalReason;
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(reason: &RefusalReason, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_u8(*reason as u8)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RefusalReason, D::Error> {
-        RefusalReason::from_number(u8::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("invalid reason"))
     }
 }

@@ -232,7 +232,7 @@ impl SpendingMeter {
         let mut state = self.state.lock();
         let has_vote = state.reservations.contains_key(&outcome.key);
         let reservation = state.release_reservation(outcome.key);
-        let OutcomeStatus::Submitted { slot, .. } = outcome.status else { return false };
+        let (OutcomeStatus::Submitted { .. }, slot) = (outcome.status, outcome.slot) else { return false };
         let is_counted = state.counted_keys.remove(&outcome.key);
         let mut amounts = compute_spent_amounts(outcome, if is_counted { &[] } else { requests });
         let window_start_s = compute_window_start_s(deadline_ms);

@@ -4,6 +4,7 @@
 //! destroys it. A copy is 512 bytes, little-endian: magic (4 bytes), format version (4), update count (8), the values (8 each),
 //! zeros, and the CRC-32 of all that in the last 4 bytes.
 
+use std::cmp::Ordering;
 use std::path::Path;
 
 use bytes::{Buf, BufMut};
@@ -11,11 +12,11 @@ use bytes::{Buf, BufMut};
 use crate::error::{DecodeError, Result, StorageError};
 use crate::file::StorageFile;
 
-/// The version of a data directory. Opening one of an earlier version upgrades it.
-pub const FORMAT_VERSION: u32 = 6;
+/// The version of a data directory. One of an earlier version needs `quorate migrate`.
+pub const FORMAT_VERSION: u32 = 7;
 
 const COPY_BYTES: usize = 512;
-/// The offset of the second copy. Version 1 had it at [`COPY_BYTES`].
+/// The offset of the second copy.
 const SECTOR_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,27 +98,20 @@ impl<const N: usize> ControlFile<N> {
 
     pub fn open(path: &Path, magic: [u8; 4]) -> Result<Self> {
         let file = StorageFile::open_writable(path, 0)?;
-        let second_offset = if file.get_length()? == 2 * COPY_BYTES as u64 { COPY_BYTES } else { SECTOR_BYTES };
-        let mut bytes = vec![0; 2 * second_offset];
-        file.read_intact_blocks(&mut bytes)?;
-        let record = match [0, second_offset].map(|offset| ControlRecord::decode(&bytes[offset..], magic)) {
+        let mut bytes = file.read_intact_bytes()?;
+        bytes.resize(2 * SECTOR_BYTES, 0);
+        let record = match [0, SECTOR_BYTES].map(|offset| ControlRecord::decode(&bytes[offset..], magic)) {
             [Ok(first), Ok(second)] => std::cmp::max_by_key(first, second, |record| record.update_count),
             [Ok(record), Err(_)] | [Err(_), Ok(record)] => record,
             [Err(cause), Err(_)] => return Err(cause.into_corrupt(path, 0)),
         };
-        if (1..FORMAT_VERSION).contains(&record.version) {
-            // A new inode would make the directory look moved.
-            if second_offset == SECTOR_BYTES {
-                let mut upgraded = Self { file, record: ControlRecord { version: FORMAT_VERSION, ..record } };
-                return upgraded.write_values(record.values).map(|()| upgraded);
-            }
-            Self::create(path, magic, record.values)?;
-            return Self::open(path, magic);
+        let (path, expected, actual) = (path.to_owned(), FORMAT_VERSION, record.version);
+        match actual.cmp(&expected) {
+            Ordering::Less => return Err(StorageError::EarlierVersion { path, expected, actual }),
+            Ordering::Greater => return Err(StorageError::UnsupportedVersion { path, expected, actual }),
+            Ordering::Equal => {}
         }
-        if record.version != FORMAT_VERSION {
-            let path = path.to_owned();
-            return Err(StorageError::UnsupportedVersion { path, expected: FORMAT_VERSION, actual: record.version });
-        }
+        file.check_length(2 * SECTOR_BYTES as u64)?;
         // A killed process may have left the update unsynced, and the caller is about to act on it.
         file.sync()?;
         Ok(Self { file, record })

@@ -85,8 +85,8 @@ impl DataDirectory {
             ControlFile::create(&identity_path, IDENTITY_MAGIC, values)?;
             sync_parent(&path.canonicalize().add_context("resolve", path)?)?;
         }
-        let location = LocationState::read(path)?;
         let identity = ControlFile::open(&identity_path, IDENTITY_MAGIC)?;
+        let location = LocationState::read(path)?;
         let [low, high, stored_index, _] = identity.get_values();
         let stored_cluster_id = u128::from(high) << 64 | u128::from(low);
         for (field, expected, actual) in [

@@ -7,25 +7,22 @@ mod control;
 mod directory;
 mod error;
 mod file;
-mod idle_balances;
 mod location;
 mod log;
-mod optional_file;
-mod own_prices;
-mod refills;
-mod skipped_blocks;
-mod spending;
+mod state_file;
 mod store;
-mod unknown_landings;
 
 pub use alarms::AlarmRecord;
 pub use directory::{DataDirectory, DirectoryState};
 pub use error::{DecodeError, StorageError};
 pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, SalvagedLog, Ticket, salvage_log};
+pub use state_file::{
+    IDLE_BALANCES_FILE, MAX_PENDING_LANDING_COUNT, OWN_PRICES_FILE, PENDING_LANDINGS_FILE, SKIPPED_BLOCKS_FILE,
+    StateFile,
+};
 pub use store::page::compute_index_hash;
 pub use store::{
-    DISK_BYTES_PER_OUTCOME, OutcomeFilter, OutcomeStore, Probe, ScanPage, StoreFingerprint, StoreOptions,
-    StoreStatistics, VERSION_1_EPOCH,
+    DISK_BYTES_PER_OUTCOME, OutcomeStore, Probe, ScanPage, StoreFingerprint, StoreOptions, StoreStatistics,
 };
 #[cfg(feature = "preload")]
 pub use store::{create_preloaded_outcome, preload, to_preloaded_intent_id};
@@ -35,9 +32,7 @@ pub mod format {
     pub use crate::control::{ControlRecord, FORMAT_VERSION};
     pub use crate::log::frame::{BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader, take_record};
     pub use crate::store::page::{HASH_BITS, IndexEntry, PAGE_BYTES, PAGE_CAPACITY, Page, encode_page};
+    pub use crate::store::record::{RECORD_BYTES, RecordEncoder, VerifiedRecord};
     pub use crate::store::run::{RUN_HEADER_BYTES, RunHeader};
-    pub use crate::store::segment::{
-        RECORD_BYTES, SEGMENT_HEADER_BYTES, decode_record, decode_segment_header, encode_record, encode_segment_header,
-    };
+    pub use crate::store::segment::{SEGMENT_HEADER_BYTES, decode_segment_header, encode_segment_header};
 }
-pub use unknown_landings::MAX_UNKNOWN_LANDING_COUNT;

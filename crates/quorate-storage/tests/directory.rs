@@ -6,7 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use quorate_storage::format::ControlRecord;
-use quorate_storage::{AlarmRecord, DataDirectory, DirectoryState, MAX_UNKNOWN_LANDING_COUNT, StorageError};
+use quorate_storage::{
+    AlarmRecord, DataDirectory, DirectoryState, MAX_PENDING_LANDING_COUNT, OWN_PRICES_FILE, PENDING_LANDINGS_FILE,
+    StorageError,
+};
 use quorate_types::IntentKey;
 
 const CLUSTER_ID: [u8; 16] = *b"0123456789abcdef";
@@ -60,10 +63,45 @@ fn identity_survives_one_damaged_4_kib_sector_and_is_never_guessed() {
 #[test]
 fn another_format_version_is_not_corruption() {
     let root = tempfile::tempdir().unwrap();
-    let record = ControlRecord { magic: *b"QRID", version: 7, update_count: 0, values: [0; 4] };
+    let record = ControlRecord { magic: *b"QRID", version: 8, update_count: 0, values: [0; 4] };
     fs::write(root.path().join("identity"), record.encode().repeat(2)).unwrap();
     let result = DataDirectory::open(root.path(), CLUSTER_ID, 0);
-    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 6, actual: 7, .. })));
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 7, actual: 8, .. })));
+}
+
+#[test]
+fn directory_of_an_earlier_release_names_the_migration_and_stays_unchanged() {
+    for version in 1..7 {
+        let root = tempfile::tempdir().unwrap();
+        let bytes = ControlRecord { magic: *b"QRID", version, update_count: 0, values: [0; 4] }.encode().repeat(2);
+        fs::write(root.path().join("identity"), &bytes).unwrap();
+        let error = DataDirectory::open(root.path(), CLUSTER_ID, 0).err().unwrap();
+        assert!(error.to_string().contains("run `quorate migrate`"), "error={error}");
+        assert_eq!(
+            (fs::read_dir(root.path()).unwrap().count(), fs::read(root.path().join("identity")).unwrap()),
+            (1, bytes)
+        );
+    }
+}
+
+#[test]
+fn state_file_keeps_its_value_and_a_damaged_one_has_the_default() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
+    assert_eq!(OWN_PRICES_FILE.read(&directory).unwrap(), [0; 0]);
+    OWN_PRICES_FILE.write(&directory, &vec![1, u64::MAX]).unwrap();
+    assert_eq!(OWN_PRICES_FILE.read(&directory).unwrap(), [1, u64::MAX]);
+    let (path, bytes) = (root.path().join("own-prices"), fs::read(root.path().join("own-prices")).unwrap());
+    for length in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[length] ^= 1;
+        for damaged in [&bytes[..length], &flipped] {
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(OWN_PRICES_FILE.read(&directory).unwrap(), [0; 0], "damaged={damaged:?}");
+        }
+    }
+    let error = PENDING_LANDINGS_FILE.write(&directory, &create_landings(2 * MAX_PENDING_LANDING_COUNT)).unwrap_err();
+    assert!(matches!(error, StorageError::ValueTooLarge { .. }), "error={error}");
 }
 
 #[test]
@@ -82,7 +120,7 @@ fn alarms_are_stored_without_a_new_file() {
 }
 
 fn create_landings(count: usize) -> Vec<(IntentKey, u64)> {
-    (0..count as u64).map(|slot| (IntentKey([count as u8; 16]), slot)).collect()
+    (0..count as u64).map(|slot| (IntentKey([count as u8; 16]), u64::MAX - slot)).collect()
 }
 
 /// Returns the inode, the length and the allocated blocks of each entry of `path`.
@@ -95,14 +133,14 @@ fn list_allocations(path: &Path) -> BTreeSet<[u64; 3]> {
 fn landings_that_await_a_verdict_are_stored_without_a_new_file_or_block() {
     let root = tempfile::tempdir().unwrap();
     let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
-    directory.reserve_unknown_landings().unwrap();
-    assert_eq!(directory.read_unknown_landings().unwrap(), []);
+    PENDING_LANDINGS_FILE.reserve_space(&directory).unwrap();
+    assert_eq!(PENDING_LANDINGS_FILE.read(&directory).unwrap(), []);
     let allocations = list_allocations(root.path());
-    for count in [1, MAX_UNKNOWN_LANDING_COUNT, 0, 2] {
-        directory.write_unknown_landings(&create_landings(count)).unwrap();
+    for count in [1, MAX_PENDING_LANDING_COUNT, 0, 2] {
+        PENDING_LANDINGS_FILE.write(&directory, &create_landings(count)).unwrap();
         assert_eq!(list_allocations(root.path()), allocations, "count={count}");
-        directory.reserve_unknown_landings().unwrap();
-        assert!(directory.read_unknown_landings().unwrap() == create_landings(count), "count={count}");
+        PENDING_LANDINGS_FILE.reserve_space(&directory).unwrap();
+        assert!(PENDING_LANDINGS_FILE.read(&directory).unwrap() == create_landings(count), "count={count}");
     }
 }
 
@@ -112,25 +150,16 @@ fn landings_that_await_a_verdict_survive_a_torn_copy() {
     let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
     for (copy_index, offset) in [(0, 3), (1, 3), (0, 30), (1, 30)] {
         let landings = create_landings(copy_index + offset);
-        directory.write_unknown_landings(&landings).unwrap();
+        PENDING_LANDINGS_FILE.write(&directory, &landings).unwrap();
         let path = root.path().join("pending-landings");
         let mut bytes = fs::read(&path).unwrap();
         let copy_bytes = bytes.len() / 2;
         bytes[copy_index * copy_bytes + offset] ^= 0x80;
         fs::write(path, bytes).unwrap();
-        assert_eq!(directory.read_unknown_landings().unwrap(), landings, "copy_index={copy_index}, offset={offset}");
+        assert_eq!(
+            PENDING_LANDINGS_FILE.read(&directory).unwrap(),
+            landings,
+            "copy_index={copy_index}, offset={offset}"
+        );
     }
-}
-
-#[test]
-fn landings_of_an_earlier_release_count_until_the_next_write() {
-    let root = tempfile::tempdir().unwrap();
-    let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
-    let entry = [&[1; 16][..], &[0; 8]].concat();
-    fs::write(root.path().join("unknown-landings"), [&entry[..], &crc32fast::hash(&entry).to_le_bytes()].concat())
-        .unwrap();
-    directory.reserve_unknown_landings().unwrap();
-    assert_eq!(directory.read_unknown_landings().unwrap(), create_landings(1));
-    directory.write_unknown_landings(&[]).unwrap();
-    assert_eq!(directory.read_unknown_landings().unwrap(), []);
 }

@@ -7,28 +7,55 @@ use std::fs;
 use common::log::*;
 use common::*;
 use quorate_storage::format::*;
+use quorate_types::{BlockTime, Execution, ExecutionError, FeePayerId, Outcome, RefusalReason, RequestMetadata};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const FRAME_HEADER: FrameHeader =
     FrameHeader { segment_number: 1, start_position: 2, synced_position: 3, payload_bytes: 4, payload_checksum: 5 };
 
+/// Returns a record and its request data.
+fn encode_record(outcome: &Outcome, sequence: u64) -> Vec<u8> {
+    let mut encoder = RecordEncoder { data_offset: RECORD_BYTES as u64, ..RecordEncoder::default() };
+    encoder.add_outcome(sequence, outcome);
+    [encoder.records, encoder.request_data].concat()
+}
+
+fn decode_record(bytes: &[u8], sequence: u64) -> Option<Outcome> {
+    VerifiedRecord::decode(bytes, sequence).ok()?.to_outcome(bytes, 0).ok()
+}
+
+#[test]
+fn every_field_of_an_outcome_round_trips() {
+    let mut outcome = Outcome { is_slot_bound: true, is_migrated: true, ..create_outcome(1) };
+    outcome.details.metadata = RequestMetadata::new(&"i".repeat(128), Some(&"l".repeat(64)), Some(&"s".repeat(64)));
+    outcome.details.charge = Some(Default::default());
+    outcome.details.fee_payer = Some(FeePayerId::from_address(&[3; 32]));
+    outcome.details.execution =
+        Execution { error: Some(ExecutionError::UNKNOWN), fee_lamports: Some(5000), solana_slot: Some(1 << 30) };
+    let refusal = Outcome::from_refusal(outcome.key, RefusalReason::Stopped, BlockTime { slot: 1 << 40, time_ms: 7 });
+    for outcome in [outcome, refusal] {
+        assert_eq!(decode_record(&encode_record(&outcome, 9), 9), Some(outcome));
+    }
+}
+
 #[test]
 fn headers_match_their_golden_vectors() {
     let control = ControlRecord { magic: *b"QROS", version: 2, update_count: 2, values: [3, 4] }.encode();
+    let segment_header = encode_segment_header(7, 9);
     let actual = [
         hex::encode([&control[..32], &control[508..]].concat()),
         hex::encode(FRAME_HEADER.encode(4096)),
-        hex::encode(encode_segment_header(7, 9)),
-        hex::encode(encode_record(&create_outcome(1).to_bytes(), 1)),
+        hex::encode([&segment_header[..8], &segment_header[124..]].concat()),
+        hex::encode(encode_record(&create_outcome(1), 1)),
     ];
     let expected = [
         "51524f5302000000020000000000000003000000000000000400000000000000d4d1aa80",
         "010000000000000002000000000000000300000000000000040000000500000000000000e0a01857",
-        "51525332070000008266879b",
-        "ffd77a2f8cf5251d723b093474b9286dc865e0247eb1fc2fae9e8836b69d46780a93aef0dd54aaf7f19469e01eaab75d4919be6f\
-         8374675b6f045c071de87a7d6e9c8af8cfc74daeb00af10a774ec8ff0200000000000100000000000200000000000000070002\
-         01505c18a301990cb8eb000000000000000000000000000000000000004787496b",
+        "5152533307000000fc531f62",
+        "ffd77a2f8cf5251d723b093474b9286dc865e0247eb1fc2fae9e8836b69d46780a93aef0dd54aaf7f19469e01eaab75d4919be6f8374\
+         675b6f045c071de87a7d6e9c8af8cfc74daeb00af10a774ec8ff02000000000001505c18a30100000700000000000000000000000000\
+         0000000000008000000022001a6463d4a00e8ead0101010200000000000000019999e0dd0e0f0b7072656c6f616465642d3102c3a900",
     ];
     assert_eq!(actual, expected);
 }
@@ -46,7 +73,7 @@ fn files_match_their_golden_checksums() {
         ["identity", "log/000000000001.segment", "outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"];
     let actual =
         names.map(|name| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&fs::read(root.path().join(name)).unwrap())));
-    let expected = ["36b841f28e481ef2", "fb0262cedce274e9", "42911e5dbc9d21b2", "2686c489ba9a21a2"];
+    let expected = ["a2b7f855717ad27f", "fb0262cedce274e9", "9425476061aea363", "2686c489ba9a21a2"];
     assert_eq!(actual, expected);
 }
 
@@ -80,12 +107,10 @@ fn values_round_trip_and_damage_is_rejected() {
         };
         check_codec(random, &frame.encode(address), frame, |bytes| FrameHeader::decode(bytes, a, address).ok());
         let segment_header = encode_segment_header(a as u32, address);
-        check_codec(random, &segment_header, (a as u32, RECORD_BYTES), |bytes| {
-            decode_segment_header(bytes, address).ok()
-        });
+        check_codec(random, &segment_header, a as u32, |bytes| decode_segment_header(bytes, address).ok());
         let outcome = create_outcome(a >> 25);
-        let record = encode_record(&outcome.to_bytes(), address);
-        check_codec(random, &record, outcome, |bytes| decode_record(bytes, address).ok());
+        let record = encode_record(&outcome, address);
+        check_codec(random, &record, outcome, |bytes| decode_record(bytes, address));
         let run = RunHeader {
             segments: a..b,
             entry_count: c,
@@ -128,8 +153,9 @@ fn arbitrary_bytes_with_a_valid_checksum_never_panic() {
             ControlRecord::<4>::decode(&create_bytes(512, b"TEST"), *b"TEST").is_ok(),
             FrameHeader::decode(&frame, 0, 0).is_ok_and(|header| header.decode_payload(&frame).is_err()),
             take_record(&mut &create_bytes(600, &[])[..]).is_some(),
-            decode_segment_header(&create_bytes(SEGMENT_HEADER_BYTES, b"QRSG"), 0).is_ok(),
-            decode_record(&create_bytes(RECORD_BYTES, &[]), 0).is_ok(),
+            decode_segment_header(&create_bytes(SEGMENT_HEADER_BYTES, b"QRS3"), 0).is_ok(),
+            VerifiedRecord::decode(&create_bytes(RECORD_BYTES, &[]), 0)
+                .is_ok_and(|record| record.to_outcome(&frame, 0).is_err()),
             RunHeader::decode(&create_bytes(RUN_HEADER_BYTES, b"QRIX")).is_ok(),
             Page::decode(&create_bytes(PAGE_BYTES, &[]), 0).is_ok_and(|page| page.iterate_from(1).last().is_some()),
         ];

@@ -6,12 +6,10 @@ use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, SystemTime};
 
 use common::log::*;
 use common::*;
-use quorate_storage::format::{ControlRecord, FORMAT_VERSION};
-use quorate_storage::{DataDirectory, Log, OutcomeStore, StorageError};
+use quorate_storage::{DataDirectory, StorageError};
 
 const CONTROL_FILE_NAMES: [&str; 3] = ["identity", "log/control", "outcomes/control"];
 
@@ -174,83 +172,4 @@ fn change_of_metadata_is_no_move() {
     directory.check_location().unwrap();
     drop(directory);
     assert!(!has_moved(&path));
-}
-
-#[test]
-fn upgrade_of_the_format_is_no_move_wherever_it_ends() {
-    for (is_preallocated, step_count) in
-        [true, false].into_iter().flat_map(|flag| (0..4).map(move |count| (flag, count)))
-    {
-        let root = tempfile::tempdir().unwrap();
-        record_location(root.path());
-        for name in CONTROL_FILE_NAMES.into_iter().chain(["location"]) {
-            let path = root.path().join(name);
-            let bytes = fs::read(&path).unwrap();
-            let mut record = ControlRecord::<8>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
-            if name == "identity" && !is_preallocated {
-                modify_file(&path, |_| {});
-            }
-            // As in a directory of 7eb1caa, the location has the change time of `identity`.
-            if name == "location" && !is_preallocated {
-                let identity = root.path().join("identity").metadata().unwrap();
-                let values = [identity.ino(), identity.ctime() as u64, identity.ctime_nsec() as u64];
-                record.values[1] = xxhash_rust::xxh3::xxh3_64(values.map(u64::to_le_bytes).as_flattened());
-            }
-            let file = fs::File::options().write(true).open(path).unwrap();
-            for offset in [0, 4096] {
-                file.write_all_at(&ControlRecord { version: FORMAT_VERSION - 1, ..record }.encode(), offset).unwrap();
-            }
-        }
-        let directory = open_directory(root.path());
-        let steps: [&dyn Fn(); 3] = [
-            &|| drop(Log::open_with_options(&directory, create_listener().0, create_log_options()).unwrap()),
-            &|| drop(OutcomeStore::open_with_options(&directory, create_store_options()).unwrap()),
-            &|| directory.claim_location().unwrap(),
-        ];
-        steps[..step_count].iter().for_each(|step| step());
-        assert!(!directory.has_moved());
-        drop(directory);
-        assert!(!has_moved(root.path()), "is_preallocated={is_preallocated}, step_count={step_count}");
-    }
-}
-
-/// Leaves a directory of format version 3 whose log was last truncated `run_duration` after its creation. Without
-/// `run_duration` it was only formatted.
-fn create_directory_without_location(path: &Path, run_duration: Option<Duration>) {
-    drop(open_directory(path));
-    run_duration.inspect(|_| write_data(path));
-    for name in CONTROL_FILE_NAMES {
-        let bytes = fs::read(path.join(name)).unwrap();
-        let record = ControlRecord::<8>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
-        let file = fs::File::options().write(true).open(path.join(name)).unwrap();
-        for offset in [0, 4096] {
-            file.write_all_at(&ControlRecord { version: 3, ..record }.encode(), offset).unwrap();
-        }
-        let modification_time = file.metadata().unwrap().created().unwrap() + run_duration.unwrap_or_default();
-        file.set_modified(modification_time).unwrap();
-        wait_until(|| SystemTime::now() > modification_time);
-    }
-}
-
-#[test]
-fn copy_of_a_directory_from_before_the_location_has_moved_once_that_has_run() {
-    for run_duration in [None, Some(Duration::from_secs(1))] {
-        let root = tempfile::tempdir().unwrap();
-        let [original, copy, plain_copy] = ["original", "copy", "plain-copy"].map(|name| root.path().join(name));
-        create_directory_without_location(&original, run_duration);
-        copy_with_attributes(&original, &copy);
-        copy_directory(&original, &plain_copy, 0);
-        // A stall of this thread must not prolong the copy.
-        let file = fs::File::open(plain_copy.join("log/control")).unwrap();
-        file.set_modified(file.metadata().unwrap().created().unwrap() + Duration::from_millis(10)).unwrap();
-        change_metadata(&original.join("log/control"));
-        assert!(!has_moved(&original), "run_duration={run_duration:?}");
-        for path in [copy, plain_copy] {
-            // This start upgrades the format, and ends before it claims the location.
-            write_data(&path);
-            assert_eq!(has_moved(&path), run_duration.is_some(), "path={path:?}");
-            _ = fs::remove_file(path.join("location"));
-            assert!(!has_moved(&path), "path={path:?}");
-        }
-    }
 }

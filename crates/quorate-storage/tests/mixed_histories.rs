@@ -26,7 +26,7 @@ fn create_store(root: &Path, outcomes: &[Outcome]) -> StoreFingerprint {
     wait_until(|| store.get_statistics().index_entry_count == 1024 && store.get_statistics().run_count == 1);
     let mut bytes = Vec::new();
     store.create_fingerprint().unwrap().encode(&mut bytes);
-    StoreFingerprint::decode(&bytes)
+    StoreFingerprint::decode(&bytes).unwrap()
 }
 
 #[test]
@@ -60,9 +60,17 @@ fn few_foreign_records_are_detected_and_never_read_as_absent() {
     create_history(own.path(), COUNT as usize, false);
     create_history(other.path(), 0, false);
     let name = "outcomes/0000000000.segment";
-    let foreign_bytes = fs::read(other.path().join(name)).unwrap()[..SEGMENT_HEADER_BYTES + 2 * RECORD_BYTES].to_vec();
+    let mut foreign_bytes = fs::read(other.path().join(name)).unwrap();
+    let [records_end, data_offset] =
+        [2, SEGMENT_CAPACITY as usize].map(|count| SEGMENT_HEADER_BYTES + count * RECORD_BYTES);
+    foreign_bytes[records_end..data_offset].fill(0);
+    foreign_bytes.truncate(data_offset + 256);
     let store = open_store(own.path()).unwrap();
-    modify_file_in_place(&own.path().join(name), |bytes| bytes[..foreign_bytes.len()].copy_from_slice(&foreign_bytes));
+    modify_file_in_place(&own.path().join(name), |bytes| {
+        for range in [0..records_end, data_offset..foreign_bytes.len()] {
+            bytes[range.clone()].copy_from_slice(&foreign_bytes[range]);
+        }
+    });
     // The store fails, because the key may be anywhere. An import would otherwise wait for a repair that never comes.
     assert!(store.import(&[create_outcome(0)]).unwrap_err().is_mixed_histories());
     assert!(store.read(create_outcome(0).key).unwrap_err().is_corrupt() && store.sync().is_err());
@@ -153,7 +161,9 @@ fn start_reads_no_segment_that_the_store_has_written_or_verified() {
     let name = "outcomes/0000000001.segment";
     for path in [&original, &copy].map(|root| root.path().to_owned()) {
         let time = path.join(name).metadata().unwrap().modified().unwrap();
-        fs::copy(copy.path().join("other").join(name), path.join(name)).unwrap();
+        let mut foreign_bytes = fs::read(copy.path().join("other").join(name)).unwrap();
+        foreign_bytes.resize(path.join(name).metadata().unwrap().len() as usize, 0);
+        fs::write(path.join(name), foreign_bytes).unwrap();
         fs::File::open(path.join(name)).unwrap().set_modified(time).unwrap();
         let store = open_store(&path).unwrap();
         // The first read that meets one makes the next start verify everything.
@@ -187,7 +197,7 @@ fn outcomes_that_become_slot_bound_and_expire_keep_a_fingerprint_valid() {
     let fingerprint = create_history(root.path(), COUNT as usize, false);
     let store = open_store(root.path()).unwrap();
     let copies = Vec::from_iter((0..1024).map(|index| Outcome { is_slot_bound: true, ..create_outcome(index) }));
-    assert!(store.complete_outcomes(0..1024, &copies).unwrap());
+    assert!(store.complete_outcomes(&copies).unwrap());
     store.set_retention_watermark(1024);
     wait_until(|| store.get_statistics().index_entry_count == 0);
     assert!(store.matches_fingerprint(&fingerprint, 1024).unwrap());
@@ -200,27 +210,6 @@ fn epochs_of_another_history_validate_no_position() {
     let epoch = open_store(other.path()).unwrap().get_epoch();
     fs::copy(other.path().join("outcomes/epochs"), own.path().join("outcomes/epochs")).unwrap();
     assert!(!open_store(own.path()).unwrap().has_kept_prefix(epoch, 1));
-}
-
-#[test]
-fn segments_of_two_histories_with_their_own_runs_repeat_a_key() {
-    // The key is in one run twice, in two runs, and in a run and the last segment.
-    for (count, sequence) in [(1100, 300), (1300, 1030), (1100, 1030)] {
-        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let mut outcomes = Vec::from_iter((0..count).map(create_outcome));
-        for path in [own.path(), other.path()] {
-            let store = open_store(path).unwrap();
-            store.import(&outcomes).unwrap();
-            store.sync().unwrap();
-            assert_eq!(store.find_duplicate_key().unwrap(), None);
-            outcomes.swap(3, sequence);
-        }
-        let name = "outcomes/0000000000.segment";
-        fs::copy(other.path().join(name), own.path().join(name)).unwrap();
-        list_files(&own.path().join("outcomes"), "index").iter().for_each(|path| fs::remove_file(path).unwrap());
-        let store = open_store(own.path()).unwrap();
-        assert_eq!(store.find_duplicate_key().unwrap(), Some(outcomes[sequence].key), "count={count}");
-    }
 }
 
 #[test]

@@ -6,10 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::*;
-use quorate_storage::{
-    OutcomeFilter, OutcomeStore, Probe, StorageError, StoreOptions, create_preloaded_outcome, preload,
-};
-use quorate_types::{Outcome, TokenId};
+use quorate_storage::{OutcomeStore, Probe, StorageError, StoreOptions, create_preloaded_outcome, preload};
+use quorate_types::{Outcome, OutcomeFilter, TokenId};
 
 fn wait_until_indexed(store: &OutcomeStore) {
     wait_until(|| {
@@ -140,7 +138,7 @@ fn retention_drops_only_slot_bound_outcomes_below_the_floor() {
     // The floor is one slot short of releasing segment 27.
     let (floor, dropped_end) = (28 * SEGMENT_CAPACITY - 1, 27 * SEGMENT_CAPACITY);
     let is_retained = |index: u64| index >= dropped_end || !is_slot_bound(index);
-    let expected: Vec<_> = (0..).zip(outcomes.iter().copied()).filter(|&(index, _)| is_retained(index)).collect();
+    let expected: Vec<_> = (0..).zip(outcomes.iter().cloned()).filter(|&(index, _)| is_retained(index)).collect();
     let store = open_store(root.path()).unwrap();
     store.import(&outcomes).unwrap();
     wait_until_indexed(&store);
@@ -150,13 +148,17 @@ fn retention_drops_only_slot_bound_outcomes_below_the_floor() {
     drop(store);
     let directory = root.path().join("outcomes");
     let segment_bytes: u64 = list_files(&directory, "segment").iter().map(|path| path.metadata().unwrap().len()).sum();
-    assert!(segment_bytes < 138 * expected.len() as u64, "segment_bytes={segment_bytes}");
+    assert!(segment_bytes < 210 * expected.len() as u64, "segment_bytes={segment_bytes}");
     // The second pass uses an index that is rebuilt from the sparse segments.
     for _ in 0..2 {
         let store = open_store(root.path()).unwrap();
         assert!(store.scan(0, 8000).unwrap().outcomes == expected);
         for (index, outcome) in (0..).zip(&outcomes) {
-            assert_eq!(store.read(outcome.key).unwrap(), is_retained(index).then_some(*outcome), "index={index}");
+            assert_eq!(
+                store.read(outcome.key).unwrap(),
+                is_retained(index).then_some(outcome.clone()),
+                "index={index}"
+            );
         }
         drop(store);
         list_files(&directory, "index").iter().for_each(|path| std::fs::remove_file(path).unwrap());
@@ -177,7 +179,7 @@ fn search_without_a_filter_passes_over_a_long_run_of_dropped_outcomes() {
     wait_until_indexed(&store);
     store.set_retention_watermark(DROPPED_COUNT);
     wait_until(|| store.scan(DROPPED_COUNT - 1, 1).unwrap().outcomes.is_empty());
-    let page = store.search(0, 1, &OutcomeFilter::default()).unwrap();
+    let page = store.search(0..u64::MAX, 1, &OutcomeFilter::default()).unwrap();
     assert_eq!(page.outcomes, [(DROPPED_COUNT, create_outcome(DROPPED_COUNT))]);
 }
 
@@ -200,15 +202,40 @@ fn preloaded_stores_share_full_segments_and_grow_separately() {
 }
 
 /// Returns the indexes of all matches, and the number of pages.
-fn search_all(store: &OutcomeStore, limit: usize, filter: OutcomeFilter) -> (Vec<u64>, usize) {
+fn search_all(store: &OutcomeStore, limit: usize, filter: &OutcomeFilter) -> (Vec<u64>, usize) {
     let (mut indexes, mut sequence, mut page_count) = (Vec::new(), 0, 0);
     while sequence < store.get_synced_count() {
-        let page = store.search(sequence, limit, &filter).unwrap();
+        let page = store.search(sequence..u64::MAX, limit, filter).unwrap();
         assert!(page.outcomes.len() <= limit);
         indexes.extend(page.outcomes.iter().map(|(_, outcome)| outcome.pinned_slot.unwrap()));
         (sequence, page_count) = (page.next_sequence, page_count + 1);
     }
     (indexes, page_count)
+}
+
+#[test]
+fn search_by_slots_partitions_or_token_equals_a_full_scan() {
+    let root = tempfile::tempdir().unwrap();
+    let options = StoreOptions { segment_capacity: 1024, ..create_store_options() };
+    let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
+    let mut outcomes = Vec::from_iter((3_000..9_000).chain(0..3_000).chain(9_000..9_700).map(create_outcome));
+    outcomes.iter_mut().step_by(7).for_each(|outcome| outcome.details.token = None);
+    store.import(&outcomes).unwrap();
+    store.sync().unwrap();
+    let token = Some(TokenId::from_name("odd"));
+    let slot_ranges = [0..=0, 1..=1, 2_990..=3_010, 8_999..=u64::MAX, 9_600..=9_600, 9_701..=u64::MAX];
+    let filters = slot_ranges.into_iter().map(OutcomeFilter::from_slots).chain([
+        OutcomeFilter { partitions: 512..1024, ..OutcomeFilter::default() },
+        OutcomeFilter { token, ..OutcomeFilter::default() },
+    ]);
+    let mut counts = Vec::new();
+    for filter in filters {
+        let matches = outcomes.iter().filter(|outcome| filter.matches_outcome(outcome));
+        let expected = Vec::from_iter(matches.map(|outcome| outcome.slot - 1));
+        assert_eq!(search_all(&store, 100, &filter).0, expected, "filter={filter:?}");
+        counts.push(expected.len());
+    }
+    assert_eq!((&counts[..6], counts[6] / 200, counts[7]), (&[0, 1, 21, 702, 1, 0][..], 6, 4157));
 }
 
 #[test]
@@ -222,22 +249,25 @@ fn search_finds_a_period_whatever_the_order_and_skips_other_segments() {
     }
     wait_until_indexed(&store);
     drop(store);
-    let period =
-        OutcomeFilter { since_ms: Some(FIRST_TIME_MS + 900), until_ms: Some(FIRST_TIME_MS + 1_300), token: None };
+    let period = OutcomeFilter {
+        since_ms: Some(FIRST_TIME_MS + 900),
+        until_ms: Some(FIRST_TIME_MS + 1_300),
+        ..OutcomeFilter::default()
+    };
     let expected: Vec<_> = (900..1_000).chain(1_010..1_300).chain(1_000..1_010).collect();
     let store = open_store(root.path()).unwrap();
-    assert_eq!(search_all(&store, 1_000, period), (expected.clone(), 1));
-    let odd = OutcomeFilter { token: Some(TokenId::from_name("odd")), ..period };
+    assert_eq!(search_all(&store, 1_000, &period), (expected.clone(), 1));
+    let odd = OutcomeFilter { token: Some(TokenId::from_name("odd")), ..period.clone() };
     assert_eq!(
-        search_all(&store, 7, odd).0,
+        search_all(&store, 7, &odd).0,
         expected.iter().copied().filter(|index| index % 2 == 1).collect::<Vec<_>>()
     );
-    assert_eq!(search_all(&store, 1_000, OutcomeFilter::default()).0.len() as u64, COUNT);
+    assert_eq!(search_all(&store, 1_000, &OutcomeFilter::default()).0.len() as u64, COUNT);
     drop(store);
     for name in ["outcomes/manifest", "outcomes/manifest-copy"] {
         modify_file(&root.path().join(name), |bytes| bytes.fill(0));
     }
-    assert_eq!(search_all(&open_store(root.path()).unwrap(), 1_000, period), (expected, 1));
+    assert_eq!(search_all(&open_store(root.path()).unwrap(), 1_000, &period), (expected, 1));
 }
 
 #[test]

@@ -26,12 +26,17 @@ fn get_record_offset(index: usize) -> usize {
     SEGMENT_HEADER_BYTES + index * RECORD_BYTES
 }
 
+/// Returns the offset of the request data of the record at `index` of a dense segment.
+fn get_data_offset(segment: &[u8], index: usize) -> usize {
+    u32::from_le_bytes(*segment[get_record_offset(index + 1) - 14..].first_chunk().unwrap()) as usize
+}
+
 /// Reads every key, asserts that no answer is wrong, and returns the outcomes whose reads fail.
 fn list_unreadable_outcomes(store: &OutcomeStore) -> Vec<Outcome> {
     let is_unreadable = |expected: &Outcome| match store.read(expected.key) {
         Err(error) if error.is_corrupt() => true,
         result => {
-            assert_eq!(result.unwrap(), Some(*expected));
+            assert_eq!(result.unwrap(), Some(expected.clone()));
             false
         }
     };
@@ -71,7 +76,7 @@ type Damage = fn(&Path);
 #[test]
 fn damaged_records_are_quarantined_and_repaired_at_their_sequence_numbers() {
     // The damage, and the range of the indexes that it affects. Segment 4 is the tail, which no run covers.
-    let damages: [(Damage, Range<u64>); 7] = [
+    let damages: [(Damage, Range<u64>); 8] = [
         (|path| modify_file(path, |bytes| bytes[get_record_offset(9) + 3] ^= 1), 9..10),
         (|path| modify_file(path, |bytes| bytes[get_record_offset(9) + 20] ^= 1), 9..10),
         (
@@ -82,8 +87,9 @@ fn damaged_records_are_quarantined_and_repaired_at_their_sequence_numbers() {
             },
             9..10,
         ),
-        (|path| modify_file(path, |bytes| bytes[4096..8192].fill(0)), 30..61),
-        (|path| modify_file(path, |bytes| bytes.truncate(get_record_offset(70) + 5)), 70..SEGMENT_CAPACITY),
+        (|path| modify_file(path, |bytes| bytes[4096..8192].fill(0)), 31..63),
+        (|path| modify_file(path, |bytes| bytes.truncate(get_data_offset(bytes, 70) + 5)), 70..SEGMENT_CAPACITY),
+        (|path| flip_bit(path, get_data_offset(&fs::read(path).unwrap(), 9) + 12), 9..10),
         (|path| modify_file(path, Vec::clear), 0..SEGMENT_CAPACITY),
         (|path| fs::remove_file(path).unwrap(), 0..SEGMENT_CAPACITY),
     ];
@@ -190,7 +196,7 @@ fn sparse_segment_without_its_bitmap_and_a_part_of_its_hashes_needs_no_peer() {
             let store = open_store(root.path()).unwrap();
             wait_until(|| scan_outcomes(&store).is_some() || store.get_failure().is_some());
             assert!(scan_outcomes(&store).as_ref() == Some(&outcomes), "case_index={case_index}");
-            assert!(outcomes.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(*outcome)));
+            assert!(outcomes.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(outcome.clone())));
         }
     }
 }
@@ -209,7 +215,10 @@ fn sparse_segment_with_an_unknown_record_is_a_loss_and_keeps_the_others() {
         assert!(open_store(root.path()).err().unwrap().is_corrupt(), "offset={offset}");
         let options = StoreOptions { drops_unknown_records: true, ..create_store_options() };
         let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
-        assert!(outcomes.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(*outcome)), "offset={offset}");
+        assert!(
+            outcomes.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(outcome.clone())),
+            "offset={offset}"
+        );
     }
 }
 
@@ -219,12 +228,11 @@ fn rewrite_of_a_segment_keeps_a_damaged_record_whose_index_page_is_damaged_too()
         let root = tempfile::tempdir().unwrap();
         let (segment_paths, run_paths) = create_store(root.path());
         let create = |index| Outcome { is_slot_bound: index != 9, ..create_outcome(index) };
-        let copies = Vec::from_iter((0..SEGMENT_CAPACITY).map(create));
+        let copies = Vec::from_iter((0..9).chain(10..SEGMENT_CAPACITY).map(create));
         let store = open_store(root.path()).unwrap();
         if is_retention {
-            assert!(store.complete_outcomes(0..1, &copies).unwrap());
+            assert!(store.complete_outcomes(&copies).unwrap());
         } else {
-            // An earlier release has filled the segment.
             fs::remove_file(root.path().join("outcomes/parity")).unwrap();
         }
         modify_file_in_place(&segment_paths[0], |bytes| bytes[get_record_offset(9) + 20] ^= 1);
@@ -233,7 +241,7 @@ fn rewrite_of_a_segment_keeps_a_damaged_record_whose_index_page_is_damaged_too()
             store.set_retention_watermark(SEGMENT_CAPACITY);
             wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
         } else {
-            wait_until(|| store.complete_outcomes(0..1, &copies).unwrap());
+            wait_until(|| store.complete_outcomes(&copies).unwrap());
         }
         let key = create_outcome(9).key;
         wait_until(|| store.read(key).is_ok() || store.is_quarantined(key));
@@ -248,12 +256,12 @@ fn record_that_verifies_under_another_sequence_number_is_quarantined() {
     modify_file(&path, |bytes| {
         bytes[SEGMENT_HEADER_BYTES] ^= 1;
         bytes[BITMAP_END + 2 * RECORD_BYTES] ^= 1;
-        bytes.truncate(bytes.len() - RECORD_BYTES);
+        bytes.pop();
     });
-    let (store, damaged) = (open_store(root.path()).unwrap(), [outcomes[2], outcomes[85]]);
+    let (store, damaged) = (open_store(root.path()).unwrap(), [outcomes[2].clone(), outcomes[85].clone()]);
     wait_until(|| store.count_damaged_records() > 0);
     for outcome in &outcomes {
-        assert_eq!(store.read(outcome.key).ok(), (!damaged.contains(outcome)).then_some(Some(*outcome)));
+        assert_eq!(store.read(outcome.key).ok(), (!damaged.contains(outcome)).then_some(Some(outcome.clone())));
     }
     store.repair(&damaged, &store.list_damaged_hashes(usize::MAX)).unwrap();
     assert!(scan_outcomes(&store) == Some(outcomes));
@@ -289,7 +297,7 @@ fn outcomes_are_found_by_hash_in_memory_and_on_the_disk() {
     insert_outcomes(&store, 0..2 * COUNT);
     wait_until(|| store.get_statistics().table_count == 3);
     for (index, outcome) in (0..3 * COUNT).map(|index| (index, create_outcome(index))) {
-        let expected = Vec::from_iter((index < 2 * COUNT).then_some(outcome));
+        let expected = Vec::from_iter((index < 2 * COUNT).then_some(outcome.clone()));
         assert_eq!(store.read_by_hash(compute_index_hash(outcome.key)).unwrap(), expected, "index={index}");
     }
 }
@@ -367,7 +375,8 @@ fn records_of_a_sparse_segment_that_have_lost_their_index_entries_too_are_quaran
     wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty() && store.get_statistics().table_count == 3);
     drop(store);
     let outcomes_path = root.path().join("outcomes");
-    modify_file(&outcomes_path.join("0000000000.segment"), |bytes| bytes.truncate(bytes.len() - 2 * RECORD_BYTES));
+    let last_records = BITMAP_END + 154 * RECORD_BYTES..BITMAP_END + 156 * RECORD_BYTES;
+    modify_file(&outcomes_path.join("0000000000.segment"), |bytes| bytes[last_records].fill(0));
     list_files(&outcomes_path, "index").iter().for_each(|path| fs::remove_file(path).unwrap());
     let store = open_store(root.path()).unwrap();
     wait_until(|| [254, 255].iter().all(|&index| store.is_quarantined(create(index).key)));
@@ -388,7 +397,9 @@ fn adjacent_records_of_a_sparse_segment_are_quarantined_whatever_their_sequence_
     drop(store);
     let (directory, damaged) = (root.path().join("outcomes"), Vec::from_iter((0..capacity).filter(is_damaged)));
     let path = directory.join("0000000000.segment");
-    modify_file(&path, |bytes| bytes.iter_mut().rev().take(damaged.len() * RECORD_BYTES).for_each(|byte| *byte = 0));
+    modify_file(&path, |bytes| {
+        bytes[SEGMENT_HEADER_BYTES + capacity as usize / 8 + 4..][..damaged.len() * RECORD_BYTES].fill(0)
+    });
     list_files(&directory, "index").iter().for_each(|path| fs::remove_file(path).unwrap());
     fs::remove_file(directory.join("key-hashes")).unwrap();
     let store = open();
@@ -444,7 +455,7 @@ fn unsynced_tail_ends_at_the_first_invalid_record_and_is_replaced() {
         drop(store);
         let store = open_store(root.path()).unwrap();
         assert_eq!((store.get_count(), store.read(create_outcome(count).key).unwrap()), (count + 1000, None));
-        assert!(replacements.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(*outcome)));
+        assert!(replacements.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(outcome.clone())));
     }
 }
 

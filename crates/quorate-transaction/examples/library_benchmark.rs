@@ -76,6 +76,7 @@ fn compare_compilers() -> Result<(), Box<dyn std::error::Error>> {
             flags: RequestFlags::default(),
             token: None,
             body,
+            metadata: Default::default(),
         });
     }
     compare_candidates(&[

@@ -3,13 +3,13 @@
 use std::fmt;
 use std::num::NonZeroU8;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use solana_transaction_error::TransactionError;
 
 use super::Slot;
 
 /// The default is a success of which nothing more is known.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Execution {
     /// A failed transaction has landed all the same: it paid its fee and used up its intent id.
     pub error: Option<ExecutionError>,
@@ -19,7 +19,7 @@ pub struct Execution {
 }
 
 /// Solana's `TransactionError` in six bytes. It is displayed as the JSON that Solana's RPC gives in `meta.err`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ExecutionError {
     /// One plus the index of a variant of `TransactionError`, or [`FIRST_INSTRUCTION_KIND`] plus that of a variant of
     /// `InstructionError`. Solana stores those indexes too, so they never change.

@@ -11,7 +11,7 @@ use super::hash_parts;
 pub struct TokenId(pub NonZeroU32);
 
 /// Identifies a fee payer by its address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FeePayerId(pub NonZeroU32);
 
 impl TokenId {

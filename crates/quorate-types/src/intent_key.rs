@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::hash_parts;
 
+pub const PARTITION_COUNT: u16 = 1 << 12;
+
 /// The first 16 bytes of the SHA-256 of an intent id. It starts the transaction's intent address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IntentKey(pub [u8; 16]);
@@ -30,6 +32,11 @@ impl IntentKey {
     pub fn from_hex(text: &[u8]) -> Option<Self> {
         let mut key = [0; 16];
         hex::decode_to_slice(text, &mut key).ok().map(|()| Self(key))
+    }
+
+    /// Returns the low 12 bits of bytes 4 and 5, little-endian. They are independent of the shard.
+    pub fn to_partition(self) -> u16 {
+        u16::from_le_bytes([self.0[4], self.0[5]]) % PARTITION_COUNT
     }
 
     pub fn to_prefix(self) -> KeyPrefix {

@@ -1,147 +1,87 @@
 //! The final state of an intent, and what a client hears of it.
 
-use std::num::{NonZeroU8, NonZeroU32, NonZeroU64};
+use std::num::NonZeroU64;
 
-use bytes::{Buf, BufMut};
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionHash, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, RefusalReason, Signature, Slot, TokenId,
+    ActionHash, BlockTime, Charge, Execution, ExecutorSet, FeePayerId, IntentKey, RefusalReason, RequestMetadata,
+    Signature, Slot, TokenId,
 };
 
-/// The part of an outcome that the guarantees cover: the variant and `signature` never change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The part of an outcome that the guarantees cover. It never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum OutcomeStatus {
-    Submitted { signature: Signature, slot: Slot },
+    Submitted { signature: Signature },
     Refused { reason: RefusalReason },
 }
 
-/// The final state of an intent. An executor that learns of a landing from a block alone lacks the optional fields.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The final state of an intent. A block does not name the request of a landing, so the request's fields are empty until
+/// [`Outcome::merge`] supplies them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outcome {
     pub key: IntentKey,
     pub status: OutcomeStatus,
+    /// The slot of the landing, or the slot on which the members have agreed for the refusal. A migrated refusal has zero.
+    pub slot: Slot,
     pub pinned_slot: Option<Slot>,
     pub action_hash: Option<ActionHash>,
     pub voters: ExecutorSet,
     pub is_slot_bound: bool,
+    /// The outcome is from an earlier release. Its empty fields stay empty, and its `action_hash` may have another
+    /// definition, so a differing one proves no conflict.
+    pub is_migrated: bool,
     pub details: OutcomeDetails,
 }
 
-/// The fields for bookkeeping, on which no rule of the protocol depends. An outcome of format version 1 has none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+/// The fields for bookkeeping.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OutcomeDetails {
-    /// Unix time at which this executor, or the peer that it copied the outcome from, first recorded it. If its
-    /// first send or close was just before, it is the time of that.
+    /// The timestamp of the block of [`Outcome::slot`]. A migrated outcome has the time that its release exported, if any.
     pub time_ms: Option<NonZeroU64>,
-    /// The API token of the request that landed, or else of the first request.
+    /// The API token of the request that landed, or of the request on which the members have agreed for the refusal.
     pub token: Option<TokenId>,
-    /// This field and `execution` are empty in a refusal.
+    /// It is from the same request as `token`.
+    pub metadata: RequestMetadata,
+    /// This field, `execution` and `charge` are empty in a refusal.
     pub fee_payer: Option<FeePayerId>,
     pub execution: Execution,
+    /// The charge of the version that landed, if it is known.
+    pub charge: Option<Charge>,
 }
-
-impl OutcomeDetails {
-    /// Fills the empty fields from another source's details of the same outcome.
-    pub fn merge(&mut self, other: &Self) {
-        self.time_ms = self.time_ms.or(other.time_ms);
-        self.token = self.token.or(other.token);
-        self.fee_payer = self.fee_payer.or(other.fee_payer);
-        self.execution.error = self.execution.error.or(other.execution.error);
-        self.execution.fee_lamports = self.execution.fee_lamports.or(other.execution.fee_lamports);
-        self.execution.solana_slot = self.execution.solana_slot.or(other.execution.solana_slot);
-    }
-}
-
-const SLOT_BYTES: usize = 6;
-const TIME_BYTES: usize = 6;
-/// Holds 1,099 SOL.
-const FEE_BYTES: usize = 5;
-const SLOT_BOUND_FLAG: u8 = 1;
-const PINNED_SLOT_FLAG: u8 = 2;
 
 impl Outcome {
-    pub const ENCODED_BYTES: usize = 132;
-    /// Format version 1 ended with a zero after the flags.
-    pub const VERSION_1_BYTES: usize = 104;
-
-    /// Encodes the outcome, little-endian: key (16 bytes), signature (64), slot (6), pinned slot (6), action hash (8),
-    /// voters (1), refusal reason (1; zero if submitted), flags (1), time (6), token (4), fee payer (4), fee (5), one
-    /// plus the Solana slot's lead over the slot (4), and the error's kind (1), index (1) and code (4).
-    ///
-    /// Zero stands for an empty field. A fee or a lead that does not fit is stored as empty.
-    pub fn to_bytes(&self) -> [u8; Self::ENCODED_BYTES] {
-        let (signature, slot, reason_number) = match self.status {
-            OutcomeStatus::Submitted { signature, slot } => (signature.0, slot, 0),
-            OutcomeStatus::Refused { reason } => ([0; 64], 0, reason as u8),
-        };
-        let flags =
-            u8::from(self.is_slot_bound) * SLOT_BOUND_FLAG + u8::from(self.pinned_slot.is_some()) * PINNED_SLOT_FLAG;
-        let mut bytes = [0; Self::ENCODED_BYTES];
-        let mut output = &mut bytes[..];
-        output.put_slice(&self.key.0);
-        output.put_slice(&signature);
-        output.put_uint_le(slot, SLOT_BYTES);
-        output.put_uint_le(self.pinned_slot.unwrap_or(0), SLOT_BYTES);
-        output.put_u64_le(self.action_hash.map_or(0, |hash| hash.0));
-        output.put_slice(&[self.voters.0, reason_number, flags]);
-        let OutcomeDetails { time_ms, token, fee_payer, execution } = self.details;
-        output.put_uint_le(time_ms.map_or(0, NonZeroU64::get), TIME_BYTES);
-        output.put_u32_le(token.map_or(0, |id| id.0.get()));
-        output.put_u32_le(fee_payer.map_or(0, |id| id.0.get()));
-        output.put_uint_le(execution.fee_lamports.filter(|fee| fee >> (8 * FEE_BYTES) == 0).unwrap_or(0), FEE_BYTES);
-        let lead = execution.solana_slot.and_then(|solana_slot| solana_slot.checked_sub(slot)?.checked_add(1));
-        output.put_u32_le(lead.and_then(|lead| lead.try_into().ok()).unwrap_or(0));
-        if let Some(ExecutionError { kind, index, code }) = execution.error {
-            output.put_slice(&[kind.get(), index]);
-            output.put_u32_le(code);
-        }
-        bytes
+    pub fn from_landing(key: IntentKey, signature: Signature, block: BlockTime) -> Self {
+        Self::new(key, OutcomeStatus::Submitted { signature }, block)
     }
 
-    /// Reverses [`Outcome::to_bytes`] of either format version. Returns `None` for another length or an unknown
-    /// refusal reason.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        if bytes.len() == Self::VERSION_1_BYTES {
-            let mut extended = [0; Self::ENCODED_BYTES];
-            extended[..Self::VERSION_1_BYTES].copy_from_slice(bytes);
-            return Self::from_bytes(&extended);
-        }
-        let mut input = &<&[u8; Self::ENCODED_BYTES]>::try_from(bytes).ok()?[..];
-        let (mut key, mut signature) = (IntentKey([0; 16]), Signature([0; 64]));
-        input.copy_to_slice(&mut key.0);
-        input.copy_to_slice(&mut signature.0);
-        let (slot, pinned_slot) = (input.get_uint_le(SLOT_BYTES), input.get_uint_le(SLOT_BYTES));
-        let action_hash = input.get_u64_le();
-        let (voters, reason_number, flags) = (input.get_u8(), input.get_u8(), input.get_u8());
-        let status = match reason_number {
-            0 => OutcomeStatus::Submitted { signature, slot },
-            _ => OutcomeStatus::Refused { reason: RefusalReason::from_number(reason_number)? },
-        };
-        let time_ms = input.get_uint_le(TIME_BYTES);
-        let (token, fee_payer) = (NonZeroU32::new(input.get_u32_le()), NonZeroU32::new(input.get_u32_le()));
-        let (fee_lamports, lead) = (input.get_uint_le(FEE_BYTES), input.get_u32_le());
-        let (kind, index, code) = (NonZeroU8::new(input.get_u8()), input.get_u8(), input.get_u32_le());
-        let details = OutcomeDetails {
-            time_ms: NonZeroU64::new(time_ms),
-            token: token.map(TokenId),
-            fee_payer: fee_payer.map(FeePayerId),
-            execution: Execution {
-                error: kind.map(|kind| ExecutionError { kind, index, code }),
-                fee_lamports: (fee_lamports != 0).then_some(fee_lamports),
-                solana_slot: lead.checked_sub(1).map(|lead| slot + u64::from(lead)),
-            },
-        };
-        Some(Self {
+    pub fn from_refusal(key: IntentKey, reason: RefusalReason, block: BlockTime) -> Self {
+        Self::new(key, OutcomeStatus::Refused { reason }, block)
+    }
+
+    fn new(key: IntentKey, status: OutcomeStatus, BlockTime { slot, time_ms }: BlockTime) -> Self {
+        Self {
             key,
             status,
-            pinned_slot: (flags & PINNED_SLOT_FLAG != 0).then_some(pinned_slot),
-            action_hash: (action_hash != 0).then_some(ActionHash(action_hash)),
-            voters: ExecutorSet(voters),
-            is_slot_bound: flags & SLOT_BOUND_FLAG != 0,
-            details,
-        })
+            slot,
+            pinned_slot: None,
+            action_hash: None,
+            voters: ExecutorSet::EMPTY,
+            is_slot_bound: false,
+            is_migrated: false,
+            details: OutcomeDetails { time_ms: NonZeroU64::new(time_ms), ..OutcomeDetails::default() },
+        }
+    }
+
+    pub fn get_block_time(&self) -> BlockTime {
+        BlockTime { slot: self.slot, time_ms: self.details.time_ms.map_or(0, NonZeroU64::get) }
+    }
+
+    pub fn get_signature(&self) -> Option<&Signature> {
+        match &self.status {
+            OutcomeStatus::Submitted { signature } => Some(signature),
+            OutcomeStatus::Refused { .. } => None,
+        }
     }
 
     /// Returns whether both outcomes are refusals, or both are landings of one signature.
@@ -149,29 +89,39 @@ impl Outcome {
         self.get_signature() == other.get_signature()
     }
 
+    /// Returns whether this is a landing whose request is unknown here, and may be known to a peer.
+    pub fn lacks_request(&self) -> bool {
+        self.get_signature().is_some() && self.action_hash.is_none() && !self.is_migrated
+    }
+
+    /// Fills the empty fields from another replica of this outcome, and returns whether any has changed. A replica that
+    /// does not [agree](Outcome::agrees_with) changes nothing. The key, the status, the slot and the time always stay.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        fn fill_field<T: Clone + Default + PartialEq>(field: &mut T, value: &T) -> bool {
+            let is_changed = *field == T::default() && *value != T::default();
+            if is_changed {
+                field.clone_from(value);
+            }
+            is_changed
+        }
+        let (details, other_details) = (&mut self.details, &other.details);
+        self.status == other.status
+            && fill_field(&mut self.pinned_slot, &other.pinned_slot)
+                | fill_field(&mut self.action_hash, &other.action_hash)
+                | fill_field(&mut self.voters, &other.voters)
+                | fill_field(&mut self.is_slot_bound, &other.is_slot_bound)
+                | fill_field(&mut details.token, &other_details.token)
+                | fill_field(&mut details.metadata, &other_details.metadata)
+                | fill_field(&mut details.charge, &other_details.charge)
+                | fill_field(&mut details.fee_payer, &other_details.fee_payer)
+                | fill_field(&mut details.execution.error, &other_details.execution.error)
+                | fill_field(&mut details.execution.fee_lamports, &other_details.execution.fee_lamports)
+                | fill_field(&mut details.execution.solana_slot, &other_details.execution.solana_slot)
+    }
+
     /// Returns whether a store keeps the outcome if it may drop those of slot-bound ids below `retention_watermark`.
     pub fn is_retained(&self, retention_watermark: Slot) -> bool {
         !self.is_slot_bound || self.pinned_slot.is_none_or(|slot| slot >= retention_watermark)
-    }
-
-    pub fn get_signature(&self) -> Option<&Signature> {
-        match &self.status {
-            OutcomeStatus::Submitted { signature, .. } => Some(signature),
-            OutcomeStatus::Refused { .. } => None,
-        }
-    }
-}
-
-impl Serialize for Outcome {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.to_bytes())
-    }
-}
-
-impl<'de> Deserialize<'de> for Outcome {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        Self::from_bytes(bytes).ok_or_else(|| D::Error::custom("invalid outcome"))
     }
 }
 
@@ -200,7 +150,8 @@ impl PendingReason {
 }
 
 /// The one answer that each waiting client gets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[expect(clippy::large_enum_variant, reason = "nearly every answer is final")]
 pub enum Answer {
     /// `is_conflict` is true if the action that ran differs from the one in this client's request.
     Final { outcome: Outcome, is_conflict: bool },
@@ -212,4 +163,26 @@ pub enum Answer {
     Unknown,
     /// The id is slot-bound, and its outcome may have been dropped.
     OutsideRetention,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merge_fills_only_the_empty_fields_of_an_agreeing_outcome() {
+        let create_landing =
+            |byte| Outcome::from_landing(IntentKey([1; 16]), Signature([byte; 64]), BlockTime { slot: 7, time_ms: 9 });
+        let mut complete = Outcome { pinned_slot: Some(6), action_hash: Some(ActionHash(5)), ..create_landing(2) };
+        complete.details.token = Some(TokenId::from_name("desk"));
+        complete.details.metadata = RequestMetadata::new("id", Some("label"), None);
+        complete.details.charge = Some(Charge::default());
+
+        let mut other_landing = create_landing(3);
+        assert!(!other_landing.merge(&complete) && other_landing == create_landing(3));
+        let mut outcome = create_landing(2);
+        assert!(outcome.lacks_request() && outcome.merge(&complete) && outcome == complete);
+        let differing = Outcome { slot: 8, pinned_slot: Some(1), ..create_landing(2) };
+        assert!(!outcome.lacks_request() && !outcome.merge(&differing) && outcome == complete);
+    }
 }

@@ -2,6 +2,9 @@
 
 use std::fmt;
 
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 macro_rules! define_refusal_reasons {
     ($($variant:ident = $number:literal, $code:literal, $description:literal;)*) => {
         /// Why an intent never lands. Numbers are stored on disk and codes reach users: neither may change.
@@ -50,6 +53,18 @@ define_refusal_reasons! {
 impl RefusalReason {
     pub fn from_number(number: u8) -> Option<Self> {
         Self::ALL.iter().copied().find(|reason| *reason as u8 == number)
+    }
+}
+
+impl Serialize for RefusalReason {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u8(*self as u8)
+    }
+}
+
+impl<'de> Deserialize<'de> for RefusalReason {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_number(u8::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("invalid refusal reason"))
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{IntentKey, Slot, TokenId, hash_parts};
+use super::{IntentKey, RequestMetadata, Slot, TokenId, hash_parts};
 
 /// Identifies everything in a request that affects the transaction bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +42,7 @@ pub struct Request {
     pub flags: RequestFlags,
     /// The API token with which a client sent the request.
     pub token: Option<TokenId>,
+    pub metadata: RequestMetadata,
     /// The encoded action and transaction options, at most [`Request::MAX_BODY_BYTES`] long: one count byte, that many
     /// 32-byte account addresses, then bytes that only the transaction builder interprets.
     pub body: Bytes,

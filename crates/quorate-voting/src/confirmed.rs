@@ -17,8 +17,9 @@ pub(super) struct ConfirmedOutcomes {
 
 impl ConfirmedOutcomes {
     pub fn insert(&mut self, outcome: Outcome) {
-        if self.by_key.insert(outcome.key, outcome).is_none() {
-            self.keys.push_back(outcome.key);
+        let key = outcome.key;
+        if self.by_key.insert(key, outcome).is_none() {
+            self.keys.push_back(key);
         }
         if self.keys.len() > CAPACITY {
             self.keys.pop_front().map(|key| self.by_key.remove(&key));

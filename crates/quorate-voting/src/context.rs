@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quorate_rules::{IntentKind, LogSequence, StoreCoverage};
 use quorate_spending::SpendingMeter;
-use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, View};
 
 use crate::build_queue::BuildQueue;
@@ -38,6 +38,8 @@ pub(super) struct SharedState {
     /// See [`Shard::handle_protected`](super::Shard::handle_protected).
     pub protected_sequence: LogSequence,
     pub coverage: StoreCoverage,
+    /// The block of `coverage.followed_slot`.
+    pub followed_block: BlockTime,
     /// An unknown id that is bound to an earlier slot is past the retention for a client.
     pub client_watermark: Slot,
     /// Landings that wait for a lookup, and so hold back the followed slot.
@@ -72,6 +74,7 @@ impl SharedState {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         Self {
             coverage: StoreCoverage::default(),
+            followed_block: BlockTime::default(),
             client_watermark: 0,
             cluster,
             view: View::default(),

@@ -1,7 +1,7 @@
 //! An intent with an outcome. It stays in memory while clients wait and while late messages are expected.
 
 use quorate_rules::{LogSequence, Record, Version, Vote};
-use quorate_types::{Execution, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus};
+use quorate_types::{BlockTime, Charge, Execution, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus};
 use quorate_wire::{Delivery, LandingReport, LogRecord, Message, VoteCheck};
 use smallvec::smallvec;
 
@@ -41,10 +41,6 @@ impl Finished {
         if let Some(slot) = context.header.kind.get_bound_slot() {
             (outcome.is_slot_bound, outcome.pinned_slot) = (true, Some(slot));
         }
-        // The copies of an outcome share one time, so that losing one does not change its period in an export.
-        let now_ms = context.get_cluster_time_us() / 1000;
-        let time_ms = voting.get_shared_time(&outcome).and_then(|time| time.resolve_time_ms(now_ms)).unwrap_or(now_ms);
-        outcome.details.time_ms = outcome.details.time_ms.or(time_ms.try_into().ok());
         let refusal = match outcome.status {
             OutcomeStatus::Submitted { .. } => None,
             OutcomeStatus::Refused { reason } => Some(reason),
@@ -71,8 +67,8 @@ impl Finished {
         let own_version = landed.into_iter().chain(candidates.as_slice()).find_map(Candidate::get_version);
         let first_vote = voting.get_tally().get_vote(context.shared.cluster.get_own_index(), 0);
         let mut finished = Self {
+            sequence: context.append_log(LogRecord::Outcome(outcome.clone())),
             outcome,
-            sequence: context.append_log(LogRecord::Outcome(outcome)),
             own_version,
             first_exclusions: first_vote.filter(|vote| Some(vote.version) == own_version).map(|vote| vote.excluded),
             is_own_version_outvoted: refusal.is_none() && landed.is_none(),
@@ -91,13 +87,18 @@ impl Finished {
     }
 
     fn to_compact_outcome(&self) -> Option<Message> {
-        let OutcomeStatus::Submitted { slot, .. } = self.outcome.status else { return None };
+        let BlockTime { slot, time_ms } = self.outcome.get_signature().map(|_| self.outcome.get_block_time())?;
         // The receiver derives the fee from its own build, but cannot derive these.
         let Execution { error: None, solana_slot: None, .. } = self.outcome.details.execution else { return None };
         let version = self.own_version?;
         let slot_offset = slot.checked_sub(self.outcome.pinned_slot?)?.try_into().ok()?;
-        let report =
-            LandingReport { request_tag: version.request_hash.into(), slot_offset, voters: self.outcome.voters };
+        let report = LandingReport {
+            request_tag: version.request_hash.into(),
+            slot_offset,
+            time_ms,
+            has_charge: self.outcome.details.charge != Some(Charge::default()),
+            voters: self.outcome.voters,
+        };
         Some(Message::CompactOutcome { prefix: self.outcome.key.to_prefix(), check: VoteCheck::new(&version), report })
     }
 
@@ -112,7 +113,7 @@ impl Finished {
     }
 
     pub fn to_message(&self, context: &Context, is_ingress: bool) -> Message {
-        Message::Outcome { outcome: Box::new(self.outcome), is_synced: self.is_synced(context), is_ingress }
+        Message::Outcome { outcome: Box::new(self.outcome.clone()), is_synced: self.is_synced(context), is_ingress }
     }
 
     /// Takes the optional fields from another source's copy of the outcome. Returns false if that contradicts this one.
@@ -121,12 +122,7 @@ impl Finished {
             context.report_event(Event::Contradiction);
             return false;
         }
-        self.outcome.pinned_slot = self.outcome.pinned_slot.or(other.pinned_slot);
-        self.outcome.action_hash = self.outcome.action_hash.or(other.action_hash);
-        self.outcome.details.merge(&other.details);
-        if self.outcome.voters.is_empty() {
-            self.outcome.voters = other.voters;
-        }
+        self.outcome.merge(other);
         true
     }
 

@@ -1,7 +1,7 @@
 //! The first and the last frame of a transfer between executors.
 
 use quorate_rules::Incarnations;
-use quorate_types::{MAX_EXECUTOR_COUNT, Outcome, OutcomeStatus, Slot};
+use quorate_types::{MAX_EXECUTOR_COUNT, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{LogPosition, Phase, StopIds, StorePosition};
@@ -38,7 +38,7 @@ pub struct CatchUpRequest {
 
 impl CatchUpRequest {
     pub fn needs_outcome(&self, outcome: &Outcome) -> bool {
-        let is_followed = matches!(outcome.status, OutcomeStatus::Submitted { slot, .. } if slot <= self.followed_slot);
+        let is_followed = outcome.get_signature().is_some() && outcome.slot <= self.followed_slot;
         !is_followed && outcome.is_retained(self.retention_watermark)
     }
 }

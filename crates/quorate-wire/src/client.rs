@@ -34,7 +34,8 @@ pub struct Backup<W> {
 }
 
 /// A call gets either `Accepted` (optional) and then one `Answer`, or one `Rejected`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "every call gets an answer")]
 pub enum Reply {
     /// The request needs no copy at another executor: it was forwarded, or its intent is known or past its deadline.
     Accepted,

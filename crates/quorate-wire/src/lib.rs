@@ -22,7 +22,6 @@ mod message;
 mod packet;
 mod persistent_state;
 mod request;
-mod sparse_outcome;
 mod spending;
 mod summary;
 mod unfinished;
@@ -46,7 +45,7 @@ pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, Heartbeat, HeartbeatExtension, Phase, UnvotedLanding};
 pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
 pub use membership::Membership;
-pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, TimeTag, VoteCheck};
+pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
 pub use packet::PacketCodec;
 pub use persistent_state::{
     Checkpoint, InheritedDamage, LogPosition, MAX_START_COUNT, PersistentState, StopId, StopIds, StorePosition,

@@ -1,18 +1,15 @@
 //! The records of an executor's log.
 
-use std::ops::Range;
-
-use quorate_rules::{FeePayerTable, IntentKind, Record};
-use quorate_types::{ExecutorSet, IntentKey, Outcome, Slot, TokenId};
+use quorate_rules::Record;
+use quorate_types::{IntentKey, Outcome, Slot, TokenId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Checkpoint, Counters, DecodeError, InheritedDamage, IntentTerms, PersistentState, RequestSummary, StopIds,
-    check_version, decode_value, encode_value,
+    Counters, DecodeError, IntentTerms, PersistentState, RequestSummary, check_version, decode_value, encode_value,
 };
 
-pub const LOG_FORMAT_VERSION: u8 = 6;
+pub const LOG_FORMAT_VERSION: u8 = 7;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
@@ -53,55 +50,7 @@ impl LogRecord {
     }
 
     pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
-        match input {
-            [1, rest @ ..] => Self::decode_version_1(rest),
-            [2, rest @ ..] => Self::decode_version_2(rest),
-            [3, rest @ ..] => Self::decode_version_3(rest),
-            [4, rest @ ..] => Self::decode_version_4(rest),
-            // Version 6 only adds a kind of record.
-            [5, rest @ ..] => decode_value(&mut &rest[..]),
-            _ => {
-                check_version(&mut input, LOG_FORMAT_VERSION)?;
-                decode_value(&mut input)
-            }
-        }
-    }
-
-    /// In version 4 the progress ends before the ids of the stops.
-    fn decode_version_4(mut input: &[u8]) -> Result<Self, DecodeError> {
-        let [2, ..] = input else { return decode_value(&mut input) };
-        let mut bytes = input.to_vec();
-        encode_value(
-            &([StopIds::default(); 2], ExecutorSet::EMPTY, None::<Checkpoint>, None::<Range<u64>>),
-            &mut bytes,
-        );
-        decode_value(&mut &bytes[..])
-    }
-
-    /// In version 3 the progress ends before its checkpoint.
-    fn decode_version_3(input: &[u8]) -> Result<Self, DecodeError> {
-        let [2, ..] = input else { return Self::decode_version_4(input) };
-        let mut bytes = input.to_vec();
-        encode_value(&(None::<Checkpoint>, false, InheritedDamage::new(), false), &mut bytes);
-        Self::decode_version_4(&bytes)
-    }
-
-    /// In version 2 an intent has no requests either.
-    fn decode_version_2(input: &[u8]) -> Result<Self, DecodeError> {
-        let [0, rest @ ..] = input else { return Self::decode_version_3(input) };
-        let (terms, record) = decode_value(&mut &rest[..])?;
-        Ok(Self::Intent { terms, record, requests: SmallVec::new() })
-    }
-
-    /// In version 1 an intent has no kind either, and the progress ends before its table of fee payers.
-    fn decode_version_1(input: &[u8]) -> Result<Self, DecodeError> {
-        if let [0, rest @ ..] = input {
-            let (key, deadline_ms, record) = decode_value(&mut &rest[..])?;
-            let terms = IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms };
-            return Ok(Self::Intent { terms, record, requests: SmallVec::new() });
-        }
-        let mut bytes = input.to_vec();
-        encode_value(&FeePayerTable::default(), &mut bytes);
-        Self::decode_version_2(&bytes)
+        check_version(&mut input, LOG_FORMAT_VERSION)?;
+        decode_value(&mut input)
     }
 }

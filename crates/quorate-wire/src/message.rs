@@ -4,7 +4,7 @@ use quorate_rules::{Close, Incarnation, IntentKind, MAX_ROUND_COUNT, Record, Ver
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, RequestHash, Slot, TokenId};
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, RequestSummary, check_range, sparse_outcome};
+use crate::{DecodeError, RequestSummary, check_range};
 
 /// A hash of everything that a compact message leaves out. The receiver recomputes it from its own build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,34 +32,11 @@ impl From<RequestHash> for RequestTag {
 pub struct LandingReport {
     pub request_tag: RequestTag,
     pub slot_offset: u8,
+    /// The timestamp of that block.
+    pub time_ms: u64,
+    /// False if no cap applies to the version, which a receiver that has not built it cannot tell.
+    pub has_charge: bool,
     pub voters: ExecutorSet,
-}
-
-/// The low 16 bits of a recent Unix time in milliseconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TimeTag([u8; 2]);
-
-impl TimeTag {
-    /// A tag that is further from the reader's clock is too old, or is from a wrong clock.
-    const MAX_OFFSET_MS: u16 = 500;
-
-    pub fn from_time_ms(time_ms: u64) -> Self {
-        Self((time_ms as u16).to_le_bytes())
-    }
-
-    fn subtract(self, other: Self) -> i16 {
-        i16::from_le_bytes(self.0).wrapping_sub(i16::from_le_bytes(other.0))
-    }
-
-    pub fn choose_earlier(self, other: Self) -> Self {
-        if self.subtract(other) <= 0 { self } else { other }
-    }
-
-    /// Returns the time with these bits, if one is near `now_ms`.
-    pub fn resolve_time_ms(self, now_ms: u64) -> Option<u64> {
-        let offset_ms = self.subtract(Self::from_time_ms(now_ms));
-        now_ms.checked_add_signed(offset_ms.into()).filter(|_| offset_ms.unsigned_abs() <= Self::MAX_OFFSET_MS)
-    }
 }
 
 /// What an executor that has no request needs in order to take part in an intent.
@@ -96,12 +73,7 @@ pub enum Message {
     /// The sender's record, or with `author` a record that it forwards.
     Record { terms: IntentTerms, author: Option<(ExecutorIndex, Incarnation)>, record: Box<Record> },
     /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement.
-    Outcome {
-        #[serde(with = "sparse_outcome")]
-        outcome: Box<Outcome>,
-        is_synced: bool,
-        is_ingress: bool,
-    },
+    Outcome { outcome: Box<Outcome>, is_synced: bool, is_ingress: bool },
     /// Asks for the outcome, and with `needs_records` for the requests and records of an unfinished intent.
     Query { key: IntentKey, needs_records: bool, is_ingress: bool, query_id: u32 },
     /// Asks for everything about the intents with `prefix`, after a compact message that the sender could not match.
@@ -118,13 +90,11 @@ pub enum Message {
         followed_slot: Slot,
         needs_reply: bool,
         token: Option<TokenId>,
-        /// The time of the earliest close that the sender knows.
-        time: Option<TimeTag>,
     },
     /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
     AcknowledgementRequest { key: IntentKey },
-    /// The sender has sent the first copy of the certified bytes to the ledger at `time`.
-    SendNotice { prefix: KeyPrefix, time: TimeTag },
+    /// The sender has sent the first copy of the certified bytes to the ledger.
+    SendNotice { prefix: KeyPrefix },
     /// The sender has sent the bytes of `request`, whose charge the receiver has not voted for.
     ChargeNotice { terms: IntentTerms, request: Box<RequestSummary> },
 }

@@ -6,14 +6,15 @@
 //! | token | a varint (zero for none), unless it equals that of the packet's previous request |
 //! | pinned slot, base index | a varint each, unless both equal those of the packet's previous request |
 //! | deadline | the difference from that of the packet's previous request, or from zero, as a signed varint |
-//! | key | 16 bytes |
+//! | metadata | twice the length of the prefix that it shares with that of the packet's previous request, plus one if the key follows (a varint); the length of the rest (a varint); the rest |
+//! | key | 16 bytes, unless it is that of the intent id in the metadata |
 //! | address count, length of the rest of the body | one byte, a varint |
 //! | each address | [`LITERAL_TAG`] and 32 bytes, or the base index minus its entry's index (big-endian `u16`) |
 //! | the rest of the body | unchanged |
 
 use std::num::NonZeroU32;
 
-use quorate_types::{ArenaKind, IntentKey, Request, RequestFlags, Slot, TokenId, copy_to_arena};
+use quorate_types::{ArenaKind, IntentKey, Request, RequestFlags, RequestMetadata, Slot, TokenId, copy_to_arena};
 use smallvec::SmallVec;
 
 use crate::dictionary::{Address, Dictionary, EntryIndex, EntryIndexes, Replica, WINDOW_LENGTH};
@@ -21,6 +22,7 @@ use crate::{DecodeError, Message, check_range, decode_value, encode_value, take_
 
 /// A body of up to this length is decoded without an allocation.
 const INLINE_BODY_BYTES: usize = 1024;
+const INLINE_METADATA_BYTES: usize = 256;
 
 pub const REQUEST_TAG: u8 = 0x40;
 pub const LAST_REQUEST_TAG: u8 = REQUEST_TAG | 0x1f;
@@ -34,18 +36,21 @@ const LITERAL_TAG: u8 = 0xff;
 const _: () = assert!(WINDOW_LENGTH >> 8 < LITERAL_TAG as u64);
 
 /// The values of a packet's previous request. They start at zero in every packet.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct RequestContext {
     pinned_slot: Slot,
     base_index: EntryIndex,
     deadline_ms: u64,
     token: Option<TokenId>,
+    metadata: RequestMetadata,
 }
 
 /// A request whose addresses have been looked up, ready to be encoded for each receiver.
 pub struct IndexedRequest<'a> {
     request: &'a Request,
     is_ingress: bool,
+    /// The receiver cannot derive the key from the metadata.
+    needs_key: bool,
     addresses: &'a [Address],
     entries: SmallVec<[Option<EntryIndexes>; 32]>,
     window_start: EntryIndex,
@@ -59,13 +64,24 @@ impl<'a> IndexedRequest<'a> {
         let (addresses, rest) = body.split_at_checked(usize::from(address_count) * size_of::<Address>())?;
         let addresses = addresses.as_chunks().0;
         let entries = addresses.iter().map(|address| dictionary.record_address(address)).collect();
-        Some(Self { request, is_ingress, addresses, entries, window_start: dictionary.get_window().start, rest })
+        let needs_key = derive_key(&request.metadata) != Some(request.key);
+        Some(Self {
+            request,
+            is_ingress,
+            needs_key,
+            addresses,
+            entries,
+            window_start: dictionary.get_window().start,
+            rest,
+        })
     }
 
     /// `base_index` is the index that the receiver has acknowledged, at most the end of the dictionary's window.
     pub fn encode(&self, base_index: EntryIndex, context: &mut RequestContext, output: &mut Vec<u8>) {
         let Request { key, pinned_slot, deadline_ms, flags, token, .. } = *self.request;
-        let previous = std::mem::replace(context, RequestContext { pinned_slot, base_index, deadline_ms, token });
+        let metadata = self.request.metadata.clone();
+        let previous =
+            std::mem::replace(context, RequestContext { pinned_slot, base_index, deadline_ms, token, metadata });
         let has_new_base = (pinned_slot, base_index) != (previous.pinned_slot, previous.base_index);
         output.push(
             REQUEST_TAG
@@ -82,7 +98,14 @@ impl<'a> IndexedRequest<'a> {
             encode_value(&(pinned_slot, base_index), output);
         }
         encode_value(&deadline_ms.wrapping_sub(previous.deadline_ms).cast_signed(), output);
-        output.extend_from_slice(&key.0);
+        let metadata = self.request.metadata.as_bytes();
+        let prefix_bytes =
+            metadata.iter().zip(previous.metadata.as_bytes()).take_while(|(new, old)| new == old).count();
+        encode_value(&(prefix_bytes << 1 | usize::from(self.needs_key), metadata.len() - prefix_bytes), output);
+        output.extend_from_slice(&metadata[prefix_bytes..]);
+        if self.needs_key {
+            output.extend_from_slice(&key.0);
+        }
         encode_value(&(self.addresses.len() as u8, self.rest.len()), output);
         let acknowledged = self.window_start..base_index;
         for (address, indexes) in self.addresses.iter().zip(&self.entries) {
@@ -95,6 +118,10 @@ impl<'a> IndexedRequest<'a> {
         }
         output.extend_from_slice(self.rest);
     }
+}
+
+fn derive_key(metadata: &RequestMetadata) -> Option<IntentKey> {
+    metadata.get_intent_id().map(IntentKey::from_intent_id)
 }
 
 /// Decodes the request that follows `tag`. Returns `None` if it refers to an entry that `replica` lacks.
@@ -110,8 +137,18 @@ pub fn decode_request(
     if tag & NEW_BASE_FLAG != 0 {
         (context.pinned_slot, context.base_index) = decode_value(input)?;
     }
-    let (difference_ms, key, address_count, rest_bytes): (i64, IntentKey, u8, usize) = decode_value(input)?;
-    context.deadline_ms = context.deadline_ms.wrapping_add_signed(difference_ms);
+    context.deadline_ms = context.deadline_ms.wrapping_add_signed(decode_value(input)?);
+    let (header, suffix_bytes): (usize, usize) = decode_value(input)?;
+    let (prefix_bytes, has_key) = (header >> 1, header & 1 == 1);
+    check_range("metadata_prefix_bytes", prefix_bytes, context.metadata.as_bytes().len())?;
+    let mut metadata =
+        SmallVec::<[u8; INLINE_METADATA_BYTES]>::from_slice(&context.metadata.as_bytes()[..prefix_bytes]);
+    metadata.extend_from_slice(take_bytes(input, suffix_bytes)?);
+    check_range("metadata_bytes", metadata.len(), RequestMetadata::MAX_BYTES)?;
+    context.metadata = RequestMetadata::from_bytes(&metadata);
+    let key = if has_key { Some(decode_value(input)?) } else { derive_key(&context.metadata) };
+    let key = key.ok_or(DecodeError::OutOfRange { field: "intent_id_bytes", value: 0 })?;
+    let (address_count, rest_bytes): (u8, usize) = decode_value(input)?;
     let body_bytes = rest_bytes.saturating_add(1 + usize::from(address_count) * size_of::<Address>());
     check_range("body_bytes", body_bytes, Request::MAX_BODY_BYTES)?;
     let mut body = SmallVec::<[u8; INLINE_BODY_BYTES]>::with_capacity(body_bytes);
@@ -138,6 +175,7 @@ pub fn decode_request(
             deadline_ms,
             flags,
             token,
+            metadata: context.metadata.clone(),
             body: copy_to_arena(ArenaKind::RequestBody, &body),
         },
         is_ingress: tag & INGRESS_FLAG != 0,

@@ -1,11 +1,12 @@
 //! What an outcome needs to know of a request. A block names only the signature, so the log keeps this with the vote.
 
-use quorate_types::{ActionHash, Charge, Outcome, Signature, Slot, TokenId};
+use quorate_types::{ActionHash, Charge, Outcome, OutcomeStatus, RequestMetadata, Signature, Slot, TokenId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestSummary {
     pub token: Option<TokenId>,
+    pub metadata: RequestMetadata,
     pub pinned_slot: Slot,
     pub action_hash: ActionHash,
     /// `None` if the request was not built.
@@ -31,8 +32,11 @@ impl RequestSummary {
 
     /// Fills the empty fields of `outcome`, which is the landing of this request.
     pub fn complete_outcome(&self, outcome: &mut Outcome) {
-        outcome.pinned_slot.get_or_insert(self.pinned_slot);
-        outcome.action_hash.get_or_insert(self.action_hash);
-        outcome.details.token = outcome.details.token.or(self.token);
+        let OutcomeStatus::Submitted { signature } = outcome.status else { return };
+        let mut own = Outcome::from_landing(outcome.key, signature, outcome.get_block_time());
+        (own.pinned_slot, own.action_hash) = (Some(self.pinned_slot), Some(self.action_hash));
+        (own.details.token, own.details.metadata) = (self.token, self.metadata.clone());
+        own.details.charge = Some(self.charge.clone());
+        outcome.merge(&own);
     }
 }

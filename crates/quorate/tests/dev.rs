@@ -12,6 +12,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use quorate_cluster::ClusterDescription;
+use quorate_storage::format::{RecordEncoder, SEGMENT_HEADER_BYTES, VerifiedRecord};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde_json::{Value, json};
 
@@ -241,16 +242,19 @@ fn outcome_store_of_another_history_beside_the_log_is_refilled() {
     let executor = &cluster.get_description().executors[2];
     let segment_path = executor.data_dir.join("outcomes/0000000000.segment");
     wait_until("a checkpoint follows the outcome's sync", || {
-        let record = std::fs::read(&segment_path).ok()?.get(12..28)?.to_vec();
+        let record = std::fs::read(&segment_path).ok()?.get(SEGMENT_HEADER_BYTES..)?.get(..16)?.to_vec();
         let hash = quorate_storage::compute_index_hash(quorate_types::IntentKey(record.try_into().ok()?));
         let log = std::fs::read(executor.data_dir.join("log/000000000001.segment")).ok()?;
         log.windows(8).any(|bytes| bytes == hash.to_le_bytes()).then_some(())
     });
     cluster.run_command("fault kill west");
     let mut bytes = std::fs::read(&segment_path).unwrap();
-    let mut outcome = quorate_storage::format::decode_record(&bytes[12..], 0).unwrap();
+    let record = VerifiedRecord::decode(&bytes[SEGMENT_HEADER_BYTES..], 0).unwrap();
+    let mut outcome = record.to_outcome(&bytes, 0).unwrap();
+    let mut encoder = RecordEncoder { data_offset: record.data_range.start as u64, ..RecordEncoder::default() };
     outcome.key.0[0] ^= 1;
-    bytes[12..].copy_from_slice(&quorate_storage::format::encode_record(&outcome.to_bytes(), 0));
+    encoder.add_outcome(0, &outcome);
+    bytes[SEGMENT_HEADER_BYTES..][..encoder.records.len()].copy_from_slice(&encoder.records);
     std::fs::write(&segment_path, bytes).unwrap();
     cluster.run_command("heal");
     cluster.wait_until_ready();

@@ -65,8 +65,15 @@ fn old_and_new_executors_never_build_different_bytes() {
             Action::Custom { strategy: "stop_loss".into(), version, addresses: addresses.to_vec(), parameters };
         let (key, body) =
             (IntentKey::from_intent_id("stop/1"), encode_body(&action, &TransactionOptions::default()).unwrap());
-        let request =
-            Request { key, pinned_slot: SLOT, deadline_ms: 0, flags: RequestFlags::default(), token: None, body };
+        let request = Request {
+            key,
+            pinned_slot: SLOT,
+            deadline_ms: 0,
+            flags: RequestFlags::default(),
+            token: None,
+            body,
+            metadata: Default::default(),
+        };
         builders.each_ref().map(|builder| builder.build(&request, &SlotWindow::from_snapshot(&snapshot)))
     };
     let [old_v1, new_v1] = build_on_both(1).map(Result::unwrap);

@@ -57,8 +57,15 @@ fn write_history(
             let key = IntentKey::from_intent_id(&header.to_intent_id(attempt));
             let body = encode_body(&attempt.content.to_action(market), &TransactionOptions::default())
                 .expect("a valid action");
-            let request =
-                Request { key, pinned_slot, deadline_ms: 0, flags: RequestFlags::default(), token: None, body };
+            let request = Request {
+                key,
+                pinned_slot,
+                deadline_ms: 0,
+                flags: RequestFlags::default(),
+                token: None,
+                body,
+                metadata: Default::default(),
+            };
             let message = builder.build_message(&request, &state).expect("a valid request");
             let signature = fee_payer.sign_message(message.get_message());
             (key, signature, message.attach_signature(signature).digest)

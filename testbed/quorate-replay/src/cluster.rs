@@ -21,6 +21,7 @@ use crate::clock::{Clock, SLOT_US};
 use crate::driver::ReplayDriver;
 use crate::executor::Executor;
 use crate::ledger::Ledger;
+use crate::ledger::to_block_time;
 use crate::load::{ACCOUNT_COUNT, Load};
 use crate::meter::{Stage, measure_stage};
 
@@ -164,7 +165,7 @@ impl ReplayCluster {
                         let driver = node.get_driver();
                         driver.sleep((slot * SLOT_US).saturating_sub(driver.get_monotonic_us())).await;
                         let landings = measure_stage(Stage::Harness, || ledger.borrow().list_landings(slot));
-                        node.scan_block(slot, landings.into_iter()).await;
+                        node.scan_block(to_block_time(slot), landings.into_iter()).await;
                     }
                 });
             }

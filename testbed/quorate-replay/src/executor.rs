@@ -15,6 +15,7 @@ use quorate_wire::{Cluster, Frame, Log, Ticket};
 use crate::channel::ReplayChannel;
 use crate::clock::WALL_OFFSET_US;
 use crate::driver::{ReplayDriver, Waiter};
+use crate::ledger::to_block_time;
 use crate::ledger::{Ledger, RECEIPT_DELAY_US};
 use crate::meter::{Stage, measure_stage};
 
@@ -84,6 +85,7 @@ impl Executor {
                 flags: RequestFlags::default(),
                 token: Some(self.token),
                 body: body.expect("generated actions are valid"),
+                metadata: Default::default(),
             };
             let (waiter, timeout_us) = (self.waiter.clone(), CLIENT_TIMEOUT_US);
             self.node.submit([ClientCall { request, waiter, timeout_us, has_default_pin: false }].into_iter());
@@ -102,7 +104,7 @@ impl Executor {
         while let Some((_, key, signature)) = submissions.pop_front_if(|copy| copy.0 + RECEIPT_DELAY_US <= now_us) {
             let slot = ledger.accept_transaction(now_us, key, signature);
             let shard_index = key.to_prefix().to_shard_index(self.workers.len());
-            driver.shard_queues[shard_index].borrow_mut().push(ShardInput::Receipt { key, slot });
+            driver.shard_queues[shard_index].borrow_mut().push(ShardInput::Receipt { key, block: to_block_time(slot) });
         }
     }
 

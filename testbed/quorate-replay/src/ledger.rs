@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 use quorate_node::BlockEntry;
 use quorate_rules::FeePayerAddress;
-use quorate_types::{Execution, IntentKey, Signature, Slot};
+use quorate_types::{BlockTime, Execution, IntentKey, Signature, Slot};
 
 use crate::clock::SLOT_US;
 
@@ -35,4 +35,8 @@ impl Ledger {
     pub fn list_landings(&self, slot: Slot) -> Vec<BlockEntry> {
         self.blocks.get(&slot).cloned().unwrap_or_default()
     }
+}
+
+pub fn to_block_time(slot: Slot) -> BlockTime {
+    BlockTime { slot, time_ms: slot * SLOT_US / 1000 }
 }

@@ -71,6 +71,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             flags: RequestFlags::default(),
             token: None,
             body: builder.validate(action, &options).expect("generated actions are valid"),
+            metadata: Default::default(),
         };
         let build_transaction = |request: &Request| builder.build(request, &window).expect("generated actions build");
         let actions: Vec<_> = indexes.iter().map(generate_action).collect();

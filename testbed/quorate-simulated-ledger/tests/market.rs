@@ -25,6 +25,7 @@ fn build_action(action: &Action, window: &SlotWindow) -> Result<BuiltTransaction
         flags: RequestFlags::default(),
         token: None,
         body: builder.validate(action, &TransactionOptions::default()).unwrap(),
+        metadata: Default::default(),
     };
     builder.build(&request, window)
 }

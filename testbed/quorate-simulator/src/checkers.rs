@@ -150,11 +150,12 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
         return Err(format!("executors={:?} stored a refusal of landing={landing:?}", intent.refusal_holders));
     }
     for (call, given) in intent.iter_answers() {
-        let Answer::Final { outcome, is_conflict } = given.answer else { continue };
+        let Answer::Final { outcome, is_conflict } = &given.answer else { continue };
         let is_true = match (outcome.status, landing) {
-            (OutcomeStatus::Submitted { signature, slot }, Some(landing)) => {
+            (OutcomeStatus::Submitted { signature }, Some(landing)) => {
                 let is_other_action = landing.transaction.action_number != call.request.body[1];
-                (signature, slot) == (landing.transaction.to_signature(), landing.slot)
+                (signature, outcome.get_block_time())
+                    == (landing.transaction.to_signature(), history.ledger.get_block_time(landing.slot))
                     && history.ledger.get_finality_us(landing) <= given.time_us
                     && (outcome.details.execution.error, outcome.details.execution.solana_slot)
                         == (landing.execution.error, landing.execution.solana_slot)

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use quorate_node::BlockEntry;
-use quorate_types::{Execution, ExecutionError, IntentKey, RecordEntry, Slot};
+use quorate_types::{BlockTime, Execution, ExecutionError, IntentKey, RecordEntry, Slot};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -136,6 +136,10 @@ impl Ledger {
         let period_count = index / SCHEDULE_BLOCK_COUNT as u64;
         let period = self.schedule[SCHEDULE_BLOCK_COUNT - 1].end_interval;
         (period_count * period + self.get_scheduled_block(slot).end_interval) * self.slot_us
+    }
+
+    pub fn get_block_time(&self, slot: Slot) -> BlockTime {
+        BlockTime { slot, time_ms: self.get_time_ms(slot) }
     }
 
     /// Returns the timestamp of the block of `slot`, which is its start, in Unix milliseconds.

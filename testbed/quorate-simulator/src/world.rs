@@ -76,7 +76,7 @@ impl World {
     }
 
     pub fn get_result(&self, call: CallId) -> Option<Answer> {
-        self.get_history().intents[&call.key].calls[call.index].result.map(|(answer, _)| answer)
+        self.get_history().intents[&call.key].calls[call.index].result.clone().map(|(answer, _)| answer)
     }
 
     pub(crate) fn find_process(&self, index: ExecutorIndex) -> Option<&Process> {
@@ -158,7 +158,7 @@ impl World {
             let observers = all - self.get_history().intents[&outcome.key].overlooked_by;
             Some((
                 observers.iter().find(|&index| stores[index].iter().all(|stored| stored.key != outcome.key))?,
-                *outcome,
+                outcome.clone(),
             ))
         })
     }
@@ -297,7 +297,8 @@ impl World {
         let mut damaged_outcomes = Vec::new();
         for index in 0..self.environment.clusters.len() {
             self.access_disk(index, |disk| {
-                damaged_outcomes.extend(disk.store.damaged.keys().map(|&sequence| disk.store.outcomes[sequence]))
+                damaged_outcomes
+                    .extend(disk.store.damaged.keys().map(|&sequence| disk.store.outcomes[sequence].clone()))
             });
         }
         (self.damaged | ExecutorSet::from_index(target)).len() < self.environment.history.quorum_size

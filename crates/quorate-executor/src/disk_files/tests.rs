@@ -5,8 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quorate_rules::Incarnation;
-use quorate_storage::format::{BLOCK_BYTES, ControlRecord};
+use quorate_storage::format::BLOCK_BYTES;
 use quorate_storage::{LogOptions, Ticket, create_preloaded_outcome};
 use quorate_types::Outcome;
 use quorate_wire::PersistentState;
@@ -48,7 +47,7 @@ fn open_directory(path: &Path) -> anyhow::Result<DataDirectory> {
 fn start_files(path: &Path) -> anyhow::Result<(DataDirectory, DiskFiles, Replay)> {
     let options = StoreOptions { segment_capacity: 256, max_table_count: 1000, ..StoreOptions::default() };
     let directory = open_directory(path)?;
-    let (files, replay) = DiskFiles::open(&directory, &IgnoringListener, options, false)?;
+    let (files, replay) = DiskFiles::open(&directory, &IgnoringListener, options)?;
     Ok((directory, files, replay))
 }
 
@@ -191,91 +190,6 @@ fn progress_that_is_the_only_frame_left_still_identifies_its_store() {
 }
 
 #[test]
-fn log_of_an_earlier_release_beside_a_newer_store_is_a_loss() {
-    let root = tempfile::tempdir().unwrap();
-    extend_history(root.path(), &[0, 2], 1, 0);
-    let (log, mut batch) = (open_files(root.path()).unwrap().0.log, RecordBatch::new());
-    let progress = PersistentState { followed_slot: 2, outcome_count: 2, ..PersistentState::from_init() };
-    batch.push_with(|output| LogRecord::PersistentState(Box::new(progress)).encode(output));
-    let mark = log.get_mark();
-    log.append(&batch);
-    log.truncate_before(mark);
-    drop(log);
-    assert!(!check_start(root.path()).unwrap().is_complete);
-}
-
-/// Leaves the directory as 2571404 does: its log has no fingerprint, and its store no manifest and no epoch.
-fn convert_to_earlier_release(path: &Path) {
-    let (DiskFiles { log, .. }, Replay { mut progress, .. }) = open_files(path).unwrap();
-    progress.incarnations.0[0] = Incarnation { slot: 1, counter: 1, nonce: 1 };
-    let (mark, mut batch) = (log.get_mark(), RecordBatch::new());
-    batch.push_with(|output| LogRecord::PersistentState(Box::new(progress)).encode(output));
-    log.append(&batch);
-    log.truncate_before(mark);
-    drop(log);
-    let bytes = fs::read(path.join("outcomes/control")).unwrap();
-    let mut record = ControlRecord::<5>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
-    record.values[3..].fill(0);
-    fs::write(path.join("outcomes/control"), record.encode().repeat(2)).unwrap();
-    for name in ["location", "outcomes/manifest", "outcomes/manifest-copy"] {
-        fs::remove_file(path.join(name)).unwrap();
-    }
-}
-
-#[test]
-fn store_of_an_earlier_release_stays_unverified_until_the_peers_are_copied() {
-    let root = tempfile::tempdir().unwrap();
-    let [original, path] = ["original", "data"].map(|name| root.path().join(name));
-    extend_history(&original, &[0, 1], 2, 0);
-    convert_to_earlier_release(&original);
-    copy_files(&original, &path);
-    let start = || {
-        let (_, files, replay) = start_files(&path).unwrap();
-        assert!(replay.progress.is_complete);
-        (files, (replay.has_disk_moved, replay.is_store_unverified))
-    };
-    assert_eq!(start().1, (false, true));
-    let (DiskFiles { log, fingerprints, .. }, flags) = start();
-    assert_eq!(flags, (false, true));
-    let mut batch = RecordBatch::new();
-    fingerprints.mark_verified();
-    fingerprints.encode_fingerprint(&mut batch);
-    log.append(&batch);
-    drop(log);
-    assert_eq!(start().1, (false, false));
-}
-
-#[test]
-fn backup_of_an_earlier_release_has_moved_once_a_recovery_has_ended_at_its_path() {
-    let root = tempfile::tempdir().unwrap();
-    let [backup, path] = ["backup", "data"].map(|name| root.path().join(name));
-    extend_history(&backup, &[0, 1], 2, 0);
-    convert_to_earlier_release(&backup);
-    // A start without the data volume ends no recovery.
-    start_files(&path).unwrap();
-    for expected in [false, true] {
-        fs::remove_dir_all(&path).unwrap();
-        copy_files(&backup, &path);
-        assert_eq!(open_files(&path).unwrap().1.has_disk_moved, expected);
-    }
-}
-
-#[test]
-fn segments_of_two_histories_beside_a_log_of_an_earlier_release_are_a_loss() {
-    let root = tempfile::tempdir().unwrap();
-    let [own, other] = ["own", "other"].map(|name| root.path().join(name));
-    let mut indexes = Vec::from_iter(0..400);
-    extend_history(&own, &indexes, 400, 0);
-    convert_to_earlier_release(&own);
-    indexes.swap(3, 300);
-    extend_history(&other, &indexes, 400, 0);
-    for name in ["outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"] {
-        copy_file(&other, &own, Path::new(name));
-    }
-    assert!(!check_start(&own).unwrap().is_complete);
-}
-
-#[test]
 fn overwritten_sectors_in_both_copies_of_the_last_frame_are_not_a_torn_write() {
     for is_protected in [false, true] {
         let root = tempfile::tempdir().unwrap();
@@ -345,18 +259,6 @@ fn copy_is_whole_if_the_segment_of_the_last_fingerprint_has_filled_and_expired()
 #[test]
 fn store_that_has_dropped_outcomes_above_the_logged_floor_is_a_loss() {
     assert!(!check_copy_after_retention(0, true));
-}
-
-/// See `bug-log-start-damage.md`.
-#[test]
-#[should_panic(expected = "the disk cannot take part in a cold start")]
-fn known_issue_whole_store_whose_progress_2571404_has_reset_is_complete() {
-    let root = tempfile::tempdir().unwrap();
-    extend_history(root.path(), &[0, 1], 2, 0);
-    let mut batch = RecordBatch::new();
-    batch.push_with(|output| LogRecord::PersistentState(Box::default()).encode(output));
-    open_files(root.path()).unwrap().0.log.append(&batch);
-    assert!(check_start(root.path()).unwrap().is_complete, "the disk cannot take part in a cold start");
 }
 
 /// Creates a backup, a continuation of it, and a refill. Their orders differ in a few outcomes.

@@ -123,7 +123,7 @@ fn find_newest_landing(store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Sig
             result => result?,
         };
         let landing = page.outcomes.iter().rev().find_map(|(_, outcome)| match outcome.status {
-            OutcomeStatus::Submitted { signature, slot, .. } => Some((slot, signature)),
+            OutcomeStatus::Submitted { signature } => Some((outcome.slot, signature)),
             OutcomeStatus::Refused { .. } => None,
         });
         if landing.is_some() {

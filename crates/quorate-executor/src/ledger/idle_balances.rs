@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use quorate_ledger::Balance;
 use quorate_storage::DataDirectory;
+use quorate_storage::IDLE_BALANCES_FILE;
 use quorate_transaction::Address;
 use quorate_types::Slot;
 
@@ -26,7 +27,7 @@ impl IdleBalances {
             let address = Address::new_from_array(bytes);
             (address, Balance { address, lamports, solana_slot })
         };
-        let stored = directory.read_idle_balances().unwrap_or_default().into_iter().map(convert_entry).collect();
+        let stored = IDLE_BALANCES_FILE.read(&directory).unwrap_or_default().into_iter().map(convert_entry).collect();
         Self { current: BTreeMap::new(), stored, directory }
     }
 
@@ -49,7 +50,7 @@ impl IdleBalances {
             }
         }
         let entries = self.stored.values().map(|each| (each.address.to_bytes(), each.lamports, each.solana_slot));
-        if has_changed && let Err(error) = self.directory.write_idle_balances(entries) {
+        if has_changed && let Err(error) = IDLE_BALANCES_FILE.write(&self.directory, &entries.collect()) {
             tracing::warn!(%error, "cannot store the balances of idle fee payers");
         }
     }

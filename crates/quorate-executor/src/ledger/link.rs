@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quorate_ledger::{LinkStatus, RejectionCause, SendFailure, SendReport, Submission, Verdict};
 use quorate_transaction::Address;
-use quorate_types::{IntentKey, Slot};
+use quorate_types::{BlockTime, IntentKey, Slot};
 
 use super::LedgerState;
 
@@ -78,12 +78,14 @@ impl LedgerState {
     }
 
     /// Maintains the link, and passes each batch of receipts for landings to `handle_receipts`. Returns only a failure.
-    pub fn run_link(&self, mut handle_receipts: impl FnMut(&[(IntentKey, Slot)])) -> anyhow::Result<()> {
+    pub fn run_link(&self, mut handle_receipts: impl FnMut(&[(IntentKey, BlockTime)])) -> anyhow::Result<()> {
         let (mut landings, mut rejections) = (Vec::new(), Vec::new());
         let (mut logged, mut next_log_at) = (LedgerReport::default(), Instant::now());
         loop {
             let link = match self.connection.poll_link(&mut |receipt| match receipt.verdict {
-                Verdict::Accepted { slot } | Verdict::AlreadyProcessed { slot } => landings.push((receipt.tag, slot)),
+                Verdict::Accepted { slot } | Verdict::AlreadyProcessed { slot } => {
+                    landings.push((receipt.tag, BlockTime { slot, time_ms: receipt.time_ms }))
+                }
                 // A rejection proves nothing: another copy of the same bytes may land.
                 Verdict::Rejected(cause) => rejections.push(cause),
             }) {

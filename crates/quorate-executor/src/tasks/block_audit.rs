@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerError};
+use quorate_storage::SKIPPED_BLOCKS_FILE;
 use quorate_storage::{DataDirectory, StorageError};
 use quorate_types::{Signature, Slot};
 
@@ -31,7 +32,7 @@ pub struct SkippedBlocks {
 
 impl SkippedBlocks {
     pub fn open(directory: DataDirectory) -> Result<Self, StorageError> {
-        Ok(Self { ranges: Mutex::new(directory.read_skipped_blocks()?), directory })
+        Ok(Self { ranges: Mutex::new(SKIPPED_BLOCKS_FILE.read(&directory)?), directory })
     }
 
     /// Raises the alarms for `signatures`, which the scanner has found in the last block of `slots`. It has skipped the others.
@@ -89,7 +90,7 @@ impl SkippedBlocks {
 
     /// A file that cannot be written must not keep the executor from following the blocks.
     fn store_ranges(&self, ranges: &[RangeInclusive<Slot>]) {
-        if let Err(error) = self.directory.write_skipped_blocks(ranges) {
+        if let Err(error) = SKIPPED_BLOCKS_FILE.write(&self.directory, &ranges.to_vec()) {
             tracing::error!(%error, "cannot store the ranges of skipped blocks");
         }
     }
@@ -306,7 +307,7 @@ mod tests {
         let executor = Executor::start(&directory);
         executor.scan_blocks(100, &[100, 500], &theft_slots);
         executor.audit_ranges(&theft_slots, |_| false);
-        directory.write_skipped_blocks(&[257..=500]).unwrap();
+        SKIPPED_BLOCKS_FILE.write(&directory, &vec![257..=500]).unwrap();
         let executor = Executor::start(&directory);
         assert_eq!(executor.alarms.clear().unwrap(), 1);
         executor.audit_ranges(&theft_slots, |_| false);

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use quorate_ledger::Block;
 use quorate_node::RouterInput;
 use quorate_recovery::CatchUpStream;
-use quorate_storage::{DataDirectory, MAX_UNKNOWN_LANDING_COUNT, StorageError, compute_index_hash};
+use quorate_storage::PENDING_LANDINGS_FILE;
+use quorate_storage::{DataDirectory, MAX_PENDING_LANDING_COUNT, StorageError, compute_index_hash};
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 use quorate_wire::CatchUpFrame;
 
@@ -25,7 +26,7 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ROUND_LANDING_COUNT: usize = 8192;
 /// Only an executor that missed many requests has this many, and its peers then audit the same blocks.
 const MAX_LANDING_COUNT: usize = 1 << 20;
-const MAX_STORED_COUNT: usize = MAX_UNKNOWN_LANDING_COUNT;
+const MAX_STORED_COUNT: usize = MAX_PENDING_LANDING_COUNT;
 const STORE_INTERVAL: Duration = Duration::from_millis(50);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A voter's disk may have lost the hash, so a verdict waits this long for every active peer beyond the quorum.
@@ -55,7 +56,7 @@ pub struct UnknownLandings {
 
 impl UnknownLandings {
     pub fn open(directory: DataDirectory) -> Result<Self, StorageError> {
-        let landings = directory.read_unknown_landings()?.into_iter();
+        let landings = PENDING_LANDINGS_FILE.read(&directory)?.into_iter();
         let restored_keys = landings.clone().map(|(key, _)| key).collect();
         let queue = Mutex::new(landings.map(|(key, slot)| UnknownLanding { key, slot, suspected_us: None }).collect());
         Ok(Self { queue, restored_keys, change_count: 0.into(), attempted_count: 0.into(), directory })
@@ -97,7 +98,7 @@ impl UnknownLandings {
         }
         let landings: Vec<_> =
             self.queue.lock().iter().take(MAX_STORED_COUNT).map(|landing| (landing.key, landing.slot)).collect();
-        let result = self.directory.write_unknown_landings(&landings);
+        let result = PENDING_LANDINGS_FILE.write(&self.directory, &landings);
         // A file that cannot be written must not keep the executor from following the blocks.
         self.attempted_count.store(change_count, Ordering::Relaxed);
         result.map(|()| *stored_count = change_count)
@@ -261,7 +262,9 @@ mod tests {
     fn create_evidence(kind: char) -> Evidence {
         let outcome = Outcome {
             key: KEY,
-            status: OutcomeStatus::Submitted { signature: Signature([2; 64]), slot: 100 },
+            status: OutcomeStatus::Submitted { signature: Signature([2; 64]) },
+            slot: 100,
+            is_migrated: false,
             pinned_slot: None,
             action_hash: (kind == 'v').then_some(ActionHash(3)),
             voters: ExecutorSet::EMPTY,

@@ -18,7 +18,7 @@ use quorate_node::{BlockEntry, ShardInput, Task};
 use quorate_scheduling::Placement;
 use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
-use quorate_types::Slot;
+use quorate_types::{BlockTime, Slot};
 
 use self::block_audit::SkippedBlocks;
 use self::catch_up::{EarlyConnections, start_early_connections};
@@ -63,7 +63,7 @@ impl Tasks {
         for fallback_index in tasks.node.get_driver().ledger.list_fallback_readers() {
             tasks.spawn("fallback-blocks", Placement::Any, move |tasks| {
                 tasks.node.get_driver().ledger.follow_fallback_blocks(fallback_index, |block| {
-                    block_on(tasks.node.record_landings(block.slot, iter_entries(&block)));
+                    block_on(tasks.node.record_landings(get_block_time(&block), iter_entries(&block)));
                 })
             });
         }
@@ -127,13 +127,9 @@ impl Tasks {
             }),
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
                 tasks.early_connections.lock().clear();
-                let (disk, time_ms) = (&tasks.node.get_driver().disk, tasks.node.get_timestamp_us() / 1000);
-                disk.refills.complete_recovery(time_ms, tasks.node.has_lost_history())?;
-                disk.directory.record_location()?;
+                tasks.node.get_driver().disk.directory.record_location()?;
                 block_on(tasks.node.activate());
                 tracing::info!("recovery is complete");
-                block_on(tasks.node.verify_store(async |peer| tasks.connect(peer)));
-                disk.fingerprints.mark_verified();
                 Ok(())
             }),
             Task::AdoptDocument(bytes) => drop(self.node.get_driver().configuration.offer_document(bytes)),
@@ -160,7 +156,7 @@ impl Tasks {
         quorate_scheduling::request_prompt_wake_ups();
         let mut batches = self.node.create_shard_batches();
         self.node.get_driver().ledger.run_link(|landings| {
-            landings.iter().for_each(|&(key, slot)| batches.push(key.to_prefix(), ShardInput::Receipt { key, slot }));
+            landings.iter().for_each(|&(key, block)| batches.push(key.to_prefix(), ShardInput::Receipt { key, block }));
             self.node.send_to_shards(&mut batches);
         })
     }
@@ -199,10 +195,14 @@ impl Tasks {
             if !self.node.is_ready() {
                 self.queue_stored_landings(&block);
             }
-            block_on(self.node.scan_block(block.slot, iter_entries(&block)));
+            block_on(self.node.scan_block(get_block_time(&block), iter_entries(&block)));
             Ok(())
         })
     }
+}
+
+fn get_block_time(block: &Block) -> BlockTime {
+    BlockTime { slot: block.slot, time_ms: block.time_ms }
 }
 
 /// Returns the transactions of `block` that have an intent address.

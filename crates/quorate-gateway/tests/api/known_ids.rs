@@ -104,7 +104,7 @@ async fn request_that_the_configuration_rejects_gets_the_answer_of_a_known_id() 
         (Reply::Rejected(Rejection::Damaged), 503),
     ];
     for (reply, expected_status) in cases {
-        *fixture.engine.script.lock() = Script::Reply(reply);
+        *fixture.engine.script.lock() = Script::Reply(reply.clone());
         assert_eq!(fixture.submit(&intent).await.0, expected_status, "reply={reply:?}");
     }
     assert_eq!(fixture.engine.list_requests(), []);

@@ -63,6 +63,7 @@ async fn outcomes_are_filtered_and_keep_the_name_of_a_revoked_token() {
             token: Some(TokenId::from_name(token_name)),
             fee_payer: Some(FeePayerId::from_address(fee_payer.as_array())),
             execution,
+            ..OutcomeDetails::default()
         },
         ..create_outcome(IntentKey::from_intent_id(intent_id))
     }));
@@ -102,7 +103,7 @@ async fn status_covers_the_time_of_a_dropped_outcome() {
     let details = OutcomeDetails { time_ms: TIME_MS.try_into().ok(), ..OutcomeDetails::default() };
     let create_bound_outcome = |index: u32| Outcome {
         is_slot_bound: true,
-        details,
+        details: details.clone(),
         ..create_outcome(IntentKey::from_intent_id(&format!("@1000:{index}")))
     };
     fixture.engine.add_outcomes((0..5_000).map(create_bound_outcome));

@@ -102,9 +102,9 @@ impl<D: Driver> Node<D> {
     async fn store_outcomes(&self, sender: ExecutorIndex, outcomes: Vec<Outcome>) -> io::Result<()> {
         let (mut keys, mut batches) = (Vec::new(), self.create_shard_batches());
         for outcome in outcomes {
-            let message = Message::Outcome { outcome: Box::new(outcome), is_synced: false, is_ingress: false };
-            batches.push(outcome.key.to_prefix(), ShardInput::Message { sender, message });
             keys.push(outcome.key);
+            let message = Message::Outcome { outcome: Box::new(outcome), is_synced: false, is_ingress: false };
+            batches.push(message.get_prefix(), ShardInput::Message { sender, message });
         }
         self.send_to_shards(&mut batches);
         for _ in 0..STORE_POLL_COUNT {

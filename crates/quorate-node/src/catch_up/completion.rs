@@ -90,6 +90,6 @@ impl<D: Driver> Node<D> {
         if copies.is_empty() {
             return Some(false);
         }
-        self.driver.complete_outcomes(sequences, &copies).await.then_some(true)
+        self.driver.complete_outcomes(&copies).await.then_some(true)
     }
 }

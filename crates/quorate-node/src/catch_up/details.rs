@@ -25,18 +25,6 @@ pub(super) fn lacks_details(outcome: &Outcome) -> bool {
     outcome.get_signature().is_some() && (outcome.action_hash.is_none() || lacks_token)
 }
 
-fn merge_details(outcome: &mut Outcome, other: &Outcome) {
-    outcome.pinned_slot = outcome.pinned_slot.or(other.pinned_slot);
-    outcome.action_hash = outcome.action_hash.or(other.action_hash);
-    outcome.is_slot_bound |= other.is_slot_bound;
-    outcome.details.merge(&other.details);
-    // An executor that was cut off reads the block, and so records the landing, only when it returns.
-    outcome.details.time_ms = outcome.details.time_ms.into_iter().chain(other.details.time_ms).min();
-    if outcome.voters.is_empty() {
-        outcome.voters = other.voters;
-    }
-}
-
 /// The streams over which one copy asks for details. They are opened on demand.
 pub(super) struct DetailSources<S, C> {
     connect: C,
@@ -118,7 +106,7 @@ impl<S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> DetailSources
         };
         for copy in copies {
             if let Some(outcome) = outcomes.get_mut(&copy.key).filter(|outcome| outcome.agrees_with(&copy)) {
-                merge_details(outcome, &copy);
+                outcome.merge(&copy);
             }
         }
         for (key, request) in requests {
@@ -172,28 +160,5 @@ impl<D: Driver> Node<D> {
             .filter(|intent| sorted_keys.binary_search(&intent.terms.key).is_ok())
             .flat_map(|intent| intent.requests.into_iter().map(move |request| (intent.terms.key, request)))
             .collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use quorate_types::{OutcomeDetails, OutcomeStatus, Signature};
-
-    use super::*;
-
-    #[test]
-    fn copy_takes_the_earliest_time() {
-        let create_landing = |time_ms: u64| Outcome {
-            key: IntentKey([1; 16]),
-            status: OutcomeStatus::Submitted { signature: Signature([2; 64]), slot: 3 },
-            pinned_slot: None,
-            action_hash: None,
-            voters: ExecutorSet::EMPTY,
-            is_slot_bound: false,
-            details: OutcomeDetails { time_ms: time_ms.try_into().ok(), ..OutcomeDetails::default() },
-        };
-        let mut outcome = create_landing(9_000);
-        [100, 0, 8_000].into_iter().for_each(|time_ms| merge_details(&mut outcome, &create_landing(time_ms)));
-        assert_eq!(outcome, create_landing(100));
     }
 }

@@ -59,7 +59,7 @@ impl<D: Driver> Node<D> {
         let slot = find_covered_slot(&followers, fallbacks, self.cluster.get_quorum_size())
             .filter(|&slot| slot >= next_slot)?;
         self.driver.sync_log().await;
-        self.broadcast_input(|| ShardInput::Block { slot });
+        self.broadcast_input(|| ShardInput::Block(quorate_types::BlockTime { slot, time_ms: 0 }));
         Some(slot)
     }
 

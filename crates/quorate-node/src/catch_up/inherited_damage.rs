@@ -58,7 +58,7 @@ impl<D: Driver> Node<D> {
     /// Adds those of `outcomes` that have an inherited hash to the store. The shards wait for their look-ups meanwhile.
     pub(crate) async fn import_inherited_outcomes(&self, outcomes: &[Outcome]) {
         let mut outcomes =
-            Vec::from_iter(outcomes.iter().copied().filter(|outcome| self.has_inherited_damage(outcome.key)));
+            Vec::from_iter(outcomes.iter().filter(|outcome| self.has_inherited_damage(outcome.key)).cloned());
         if !outcomes.is_empty() {
             // This executor may be a voter, and the copy or the block may lack the details.
             outcomes.sort_unstable_by_key(|outcome| outcome.key);

@@ -27,7 +27,7 @@ fn to_key_number(outcome: &Outcome) -> u128 {
 /// Landings have the even groups, and refusals the odd ones.
 fn to_group(outcome: &Outcome) -> u64 {
     match outcome.status {
-        OutcomeStatus::Submitted { slot, .. } => slot / GROUP_SLOT_COUNT * 2,
+        OutcomeStatus::Submitted { .. } => outcome.slot / GROUP_SLOT_COUNT * 2,
         OutcomeStatus::Refused { .. } => (to_key_number(outcome) % REFUSAL_GROUP_COUNT) as u64 * 2 + 1,
     }
 }
@@ -158,82 +158,5 @@ impl<D: Driver> Node<D> {
         let shared = self.key_digests.lock().await.compare_sums(peer_sums);
         stream.send_frame(CatchUpFrame::KeyDigestReply { is_complete: true }).await?;
         Ok(shared)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use quorate_types::{ExecutorSet, IntentKey, RefusalReason, Signature};
-
-    use super::*;
-
-    const PAGE_COUNT: usize = 100;
-
-    /// Every tenth outcome is a refusal, and each slot has ten numbers.
-    fn create_outcome(number: u64) -> Outcome {
-        let status = match number % 10 {
-            0 => OutcomeStatus::Refused { reason: RefusalReason::QuorumTimeout },
-            _ => OutcomeStatus::Submitted { signature: Signature([0; 64]), slot: number / 10 },
-        };
-        Outcome {
-            key: IntentKey::from_intent_id(&number.to_string()),
-            status,
-            pinned_slot: None,
-            action_hash: None,
-            voters: ExecutorSet::EMPTY,
-            is_slot_bound: false,
-            details: Default::default(),
-        }
-    }
-
-    fn compute_digests(outcomes: &[Outcome]) -> KeyDigests {
-        let mut digests = KeyDigests::default();
-        outcomes.chunks(PAGE_COUNT).for_each(|page| digests.add_page(page, digests.end_sequence + page.len() as u64));
-        digests
-    }
-
-    /// Returns the keys that `source` offers, and how many outcomes it reads. Its digests cover `digested_count` outcomes.
-    fn list_offered_keys(source: &[Outcome], digested_count: usize, requester: &[Outcome]) -> (Vec<IntentKey>, usize) {
-        let shared = compute_digests(&source[..digested_count]).compare_sums(compute_digests(requester).list_sums());
-        let (mut keys, mut read_count, mut sequence) = (Vec::new(), 0, 0);
-        while sequence < source.len() {
-            let (start, count) = shared.find_page(sequence as u64, 64);
-            sequence = source.len().min(start as usize + count);
-            let page = &source[start as usize..sequence];
-            keys.extend(page.iter().filter(|outcome| !shared.contains_outcome(start, outcome)).map(|each| each.key));
-            read_count += page.len();
-        }
-        (keys, read_count)
-    }
-
-    #[test]
-    fn equal_outcomes_in_another_order_are_not_read() {
-        let source = Vec::from_iter((0..10_000).map(create_outcome));
-        let requester = Vec::from_iter(source.iter().rev().copied());
-        assert_eq!(list_offered_keys(&source, source.len(), &requester), (Vec::new(), 0));
-    }
-
-    #[test]
-    fn only_the_groups_of_missing_outcomes_are_offered() {
-        let source = Vec::from_iter((0..10_000).map(create_outcome));
-        for missing in [[0, 1], [639, 641], [5_000, 9_999], [4_321, 4_322]] {
-            // Other landings in their slots keep the counts equal.
-            let mut requester = source.clone();
-            for index in missing {
-                requester[index].key = IntentKey::from_intent_id(&format!("other-{index}"));
-            }
-            let (keys, _) = list_offered_keys(&source, source.len(), &requester);
-            assert!(missing.iter().all(|&index| keys.contains(&source[index].key)), "missing={missing:?}");
-            assert!(keys.len() <= 2 * 576, "missing={missing:?}, key_count={}", keys.len());
-        }
-    }
-
-    /// The digests end within a group whose sums are equal, and after one whose sums differ.
-    #[test]
-    fn outcomes_after_the_digests_are_all_offered() {
-        let source = Vec::from_iter((0..1_000).map(create_outcome));
-        let (keys, _) = list_offered_keys(&source, 650, &source[2..650]);
-        assert!(source[650..].iter().chain(&source[..2]).all(|outcome| keys.contains(&outcome.key)));
-        assert!(!keys.contains(&source[645].key));
     }
 }

@@ -23,7 +23,7 @@ impl<D: Driver> Node<D> {
             let (outcomes, ..) = self.scan_past_damage(page_start, (end_sequence - page_start) as usize).await.ok()?;
             let mut highest_slot = None;
             for outcome in &outcomes {
-                let OutcomeStatus::Submitted { slot, .. } = outcome.status else { continue };
+                let (OutcomeStatus::Submitted { .. }, slot) = (outcome.status, outcome.slot) else { continue };
                 highest_slot = highest_slot.max(Some(slot));
                 if slot > start_slot {
                     visit(outcome, slot, page_start).continue_value()?;

@@ -221,12 +221,12 @@ impl<D: Driver> ShardWorker<D> {
                     self.shard.handle_protected(sequence);
                 }
             }
-            ShardInput::Receipt { key, slot } => self.shard.handle_receipt(key, slot),
+            ShardInput::Receipt { key, block } => self.shard.handle_receipt(key, block),
             ShardInput::Lookup { key, stored } => self.shard.handle_lookup(key, stored.map(|outcome| *outcome)),
             ShardInput::Builds(builds) => self.shard.handle_builds(builds),
             ShardInput::NewSlot => self.shard.handle_new_slot(),
-            ShardInput::Landings { slot, landings } => self.shard.handle_landings(slot, &landings),
-            ShardInput::Block { slot } => self.shard.handle_block(slot),
+            ShardInput::Landings { block, landings } => self.shard.handle_landings(block, &landings),
+            ShardInput::Block(block) => self.shard.handle_block(block),
             ShardInput::ReturnedPeers(returned) => self.shard.repeat_charge_notices(&returned),
             ShardInput::Restore(unfinished) => self.shard.restore_intent(&unfinished),
             ShardInput::Flush(reply) => self.reply_to_task(reply, |_| ()),

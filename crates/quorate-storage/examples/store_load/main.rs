@@ -48,14 +48,18 @@ const PROBE_LEAD_COUNT: u64 = 200_000;
 fn create_outcome(index: u64) -> Outcome {
     let words = [0, 1, 2, 3, 4].map(|seed| xxh3_128_with_seed(&index.to_le_bytes(), seed).to_le_bytes());
     let signature = Signature(words[1..].as_flattened().try_into().expect("four words are 64 bytes"));
+    let metadata =
+        quorate_types::RequestMetadata::new(&format!("liquidate/position/{index}"), None, Some("liquidation"));
     Outcome {
         key: IntentKey(words[0]),
-        status: OutcomeStatus::Submitted { signature, slot: index / 16_000 },
+        status: OutcomeStatus::Submitted { signature },
+        slot: index / 16_000,
+        is_migrated: false,
         pinned_slot: Some(index / 16_000),
         action_hash: Some(quorate_types::ActionHash(xxh3_64(&words[0]) | 1)),
         voters: ExecutorSet::from_count(3),
         is_slot_bound: false,
-        details: Default::default(),
+        details: quorate_types::OutcomeDetails { metadata, ..Default::default() },
     }
 }
 

@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use quorate_types::IntentKey;
+use quorate_types::{IntentKey, Outcome};
 
 use super::digest::{Digest, PrefixDigest};
 use super::key_hashes::KeyHashFile;
-use super::output::{FileOutput, Pace};
-use super::segment::{Layout, encode_record, encode_segment_header};
+use super::record::{RECORD_BYTES, RecordEncoder};
+use super::segment::{Layout, encode_segment_header};
 use super::table::MemoryTable;
 use crate::control::ControlFile;
 use crate::error::{IoContext, Result};
@@ -29,9 +29,9 @@ pub(super) struct Checkpoint {
     pub segment_capacity: u64,
     /// Retention has finished with the segments before this one.
     pub retention_cursor: u64,
-    /// The digest of the synced records after the full segments. It is zero in a file of an earlier release.
+    /// The digest of the synced records after the full segments. It is zero in a restored control file.
     pub tail_digest: Digest,
-    /// The epoch that has synced the newest outcomes. It is zero in a file of an earlier release.
+    /// The epoch that has synced the newest outcomes. It is zero in a restored control file.
     pub epoch: u64,
 }
 
@@ -76,7 +76,8 @@ pub(super) struct Appender {
     written_count: u64,
     /// The segment that holds sequence `written_count`, unless that is its first.
     file: Option<StorageFile>,
-    buffer: Vec<u8>,
+    /// Its offset is the end of the request data in `file`.
+    encoder: RecordEncoder,
     key_hashes: KeyHashFile,
     /// The keys of the written records that are not synced.
     unsynced_keys: Vec<IntentKey>,
@@ -98,8 +99,9 @@ impl Appender {
             (_, 0) => None,
             (segment_number, _) => Some(StorageFile::open_writable(&layout.get_segment_path(segment_number), 0)?),
         };
-        let (buffer, unsynced_keys) = (Vec::new(), Vec::new());
-        Ok(Self { layout, checkpoint, full_digest, written_count, file, buffer, key_hashes, unsynced_keys })
+        let data_offset = file.as_ref().map_or(Ok(0), StorageFile::get_length)?.max(layout.get_data_offset(0));
+        let (encoder, unsynced_keys) = (RecordEncoder { data_offset, ..RecordEncoder::default() }, Vec::new());
+        Ok(Self { layout, checkpoint, full_digest, written_count, file, encoder, key_hashes, unsynced_keys })
     }
 
     pub fn get_synced_digest(&self) -> PrefixDigest {
@@ -113,22 +115,23 @@ impl Appender {
             let (segment_number, first_index) = self.layout.split_sequence(self.written_count);
             let table = &tables[(segment_number - tables[0].segment_number) as usize];
             let segment_end = (segment_number + 1) * self.layout.segment_capacity;
-            let piece_count = (BACKGROUND_WRITE_BYTES / super::segment::RECORD_BYTES) as u64;
+            let piece_count = (BACKGROUND_WRITE_BYTES / RECORD_BYTES) as u64;
             let piece_end = end_count.min(segment_end).min(self.written_count + piece_count);
-            self.buffer.clear();
-            for (index, sequence) in (first_index..).zip(self.written_count..piece_end) {
-                self.buffer.extend_from_slice(&encode_record(&table.get_bytes(index), sequence));
-                self.unsynced_keys.push(table.get_key(index));
-            }
+            let indexes = first_index..first_index + (piece_end - self.written_count) as usize;
+            table.encode_records(indexes.clone(), self.written_count, &mut self.encoder);
+            self.unsynced_keys.extend(indexes.map(|index| table.get_key(index)));
             let file = match &self.file {
                 Some(file) => file,
                 None => self.file.insert(self.create_segment(segment_number)?),
             };
-            file.write_paced_at(&self.buffer, Layout::get_record_offset(first_index))?;
+            // In this order, a killed process leaves no record without its request data.
+            file.write_paced_at(&self.encoder.request_data, self.encoder.data_offset)?;
+            file.write_paced_at(&self.encoder.records, Layout::get_record_offset(first_index))?;
+            self.encoder.clear_written_data();
             self.written_count = piece_end;
             if piece_end == segment_end {
                 self.sync()?;
-                self.file = None;
+                (self.file, self.encoder.data_offset) = (None, self.layout.get_data_offset(0));
             }
         }
         Ok(())
@@ -152,20 +155,19 @@ impl Appender {
         Ok(())
     }
 
-    /// Returns whether a segment that is not full has a file.
-    pub fn has_partial_segment(&self) -> bool {
-        self.file.is_some()
-    }
-
-    /// Adds the remaining written records to `copy`, and atomically replaces its segment, which may have become full.
-    pub fn replace_segment(&mut self, mut copy: SegmentCopy) -> Result<()> {
-        let number = copy.table.segment_number;
-        copy.extend_to(self.written_count, Pace::Unlimited)?;
-        copy.file.publish(&self.layout.get_segment_path(number))?;
-        if self.file.is_some() && self.layout.split_sequence(self.written_count).0 == number {
-            self.file = Some(StorageFile::open_writable(&self.layout.get_segment_path(number), 0)?);
+    /// Durably replaces the written records among `outcomes`, which have sequence numbers that are not in a full segment.
+    /// A crash leaves each record with its old or its new value.
+    pub fn overwrite_records(&mut self, outcomes: &[(u64, Outcome)]) -> Result<()> {
+        let written = Vec::from_iter(outcomes.iter().filter(|(sequence, _)| *sequence < self.written_count));
+        let Some(file) = self.file.as_ref().filter(|_| !written.is_empty()) else { return Ok(()) };
+        written.iter().for_each(|(sequence, outcome)| self.encoder.add_outcome(*sequence, outcome));
+        file.write_paced_at(&self.encoder.request_data, self.encoder.data_offset)?;
+        file.sync()?;
+        for ((sequence, _), record) in written.into_iter().zip(self.encoder.records.chunks(RECORD_BYTES)) {
+            file.write_at(record, Layout::get_record_offset(self.layout.split_sequence(*sequence).1))?;
         }
-        Ok(())
+        self.encoder.clear_written_data();
+        file.sync()
     }
 
     fn create_segment(&self, segment_number: u64) -> Result<StorageFile> {
@@ -174,33 +176,5 @@ impl Appender {
         file.write_at(&encode_segment_header(0, segment_number), 0)?;
         file.publish(&path)?;
         StorageFile::open_writable(&path, 0)
-    }
-}
-
-/// The temporary file that replaces the segment of a table. Most of it is written without the appender's lock.
-pub(super) struct SegmentCopy<'a> {
-    layout: &'a Layout,
-    table: &'a MemoryTable,
-    file: StorageFile,
-    record_count: usize,
-}
-
-impl<'a> SegmentCopy<'a> {
-    pub fn create(layout: &'a Layout, table: &'a MemoryTable) -> Result<Self> {
-        let file = StorageFile::create_temporary(&layout.get_segment_path(table.segment_number))?;
-        file.write_at(&encode_segment_header(0, table.segment_number), 0)?;
-        Ok(Self { layout, table, file, record_count: 0 })
-    }
-
-    /// Adds the table's records below `end_sequence`.
-    pub fn extend_to(&mut self, end_sequence: u64, pace: Pace) -> Result<()> {
-        let first_sequence = self.table.segment_number * self.layout.segment_capacity;
-        let end_index = (end_sequence - first_sequence).min(self.layout.segment_capacity) as usize;
-        let mut output = FileOutput::new(&self.file, Layout::get_record_offset(self.record_count), pace);
-        for index in self.record_count..end_index {
-            output.write(&encode_record(&self.table.get_bytes(index), first_sequence + index as u64))?;
-        }
-        self.record_count = self.record_count.max(end_index);
-        output.finish()
     }
 }

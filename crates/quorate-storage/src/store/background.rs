@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use super::bounds::Bounds;
 use super::digest::Digest;
 use super::index_rebuild::IndexRebuild;
 use super::manifest::{SegmentEntry, create_stamp, read_stamp};
@@ -19,7 +20,6 @@ use super::run::Run;
 use super::run_builder::{EntryCollector, count_retained, merge_runs};
 use super::scrubber::Scrubber;
 use super::table::MemoryTable;
-use super::time_ranges::TimeRange;
 use super::{RETAINED_TABLE_COUNT, Shared};
 use crate::error::Result;
 use crate::file::spawn_thread;
@@ -102,19 +102,19 @@ impl Shared {
             return Ok(false);
         }
         let table = self.find_table(segment_number).expect("a table is released only after it is indexed");
-        let (mut collector, mut time_range) = (EntryCollector::default(), TimeRange::default());
+        let (mut collector, mut bounds) = (EntryCollector::default(), Bounds::default());
         let (mut digest, mut parity) = (Digest::default(), Parity::default());
         for index in 0..self.layout.segment_capacity {
             let outcome = table.get_outcome(index as usize);
             collector.add_outcome(index, &outcome);
-            time_range.add_outcome(&outcome);
+            bounds.add_outcome(&outcome);
             let sequence = segment_number * self.layout.segment_capacity + index;
             let record_digest = Digest::from_key(sequence, outcome.key);
             digest += record_digest;
             parity.add_record(sequence, record_digest);
         }
         parity.write(&self.layout, segment_number)?;
-        let entry = SegmentEntry::new(digest, time_range, create_stamp(&self.layout.get_segment_path(segment_number)));
+        let entry = SegmentEntry::new(digest, bounds, create_stamp(&self.layout.get_segment_path(segment_number)));
         self.manifest.update_entry(segment_number, |_| Some(entry))?;
         let run = collector.write_run(&self.layout, segment_number..segment_number + 1, self.get_pace())?;
         self.dropped_counts.lock().push(0);

@@ -6,12 +6,13 @@ use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub};
 
 use quorate_types::IntentKey;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::page::{HASH_BITS, compute_index_hash};
 
 /// The default is the digest of no record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Digest(pub u64);
 
 /// Returns a pseudorandom odd number, which has an inverse modulo 2^64.
@@ -67,7 +68,7 @@ impl Sum for Digest {
 }
 
 /// The digests of the first `count` outcomes of a store, including those that were dropped later.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PrefixDigest {
     pub count: u64,
     pub full_segments: Digest,

@@ -12,9 +12,6 @@ use crate::file::StorageFile;
 const FILE_NAME: &str = "epochs";
 const MAGIC: [u8; 4] = *b"QRE2";
 
-/// The epoch of the outcomes that a store held before it had this file, in format version 1.
-pub const VERSION_1_EPOCH: u64 = 0;
-
 /// The id and the first sequence number of each epoch, oldest first.
 pub(super) struct Epochs(Vec<[u64; 2]>);
 
@@ -26,7 +23,7 @@ impl Epochs {
         // Without the earlier epochs no earlier position is valid, so a damaged file needs no repair.
         let mut epochs = match path.exists() {
             true => decode_epochs(&StorageFile::open_read_only(&path)?.read_intact_bytes()?).unwrap_or_default(),
-            false => vec![[VERSION_1_EPOCH, 0]],
+            false => Vec::new(),
         };
         // A partial restore has left the file of another history.
         if last_id != 0 && !epochs.iter().any(|epoch| epoch[0] == last_id) {

@@ -1,10 +1,10 @@
 //! Fingerprints, by which the log identifies the history of its store.
 //!
 //! The digest covers every key at its sequence number. Samples show whether the store has dropped outcomes that the log
-//! expects, and they are all that a fingerprint of an earlier release has.
+//! expects.
 
-use bytes::{Buf, BufMut};
 use quorate_types::{Outcome, Slot};
+use serde::{Deserialize, Serialize};
 
 use super::OutcomeStore;
 use super::digest::{Digest, PrefixDigest};
@@ -18,38 +18,20 @@ const FINGERPRINT_SEGMENT_COUNT: u64 = 16;
 /// A sequence number, the index hash of its key, and the retention watermark from which its outcome may be dropped.
 type Sample = [u64; 3];
 
-/// Takes the place of a sample's sequence number in front of the digests. No store reaches it.
-const DIGEST_TAG: u64 = 1 << 63;
-
 /// The synced records of a store. A later state of the same store matches it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreFingerprint {
     samples: Vec<Sample>,
-    digest: Option<PrefixDigest>,
-    /// The store was taken over from a log without a digest, and may lack outcomes that the log claims. It is encoded as one
-    /// more byte.
-    pub is_unverified: bool,
+    digest: PrefixDigest,
 }
 
 impl StoreFingerprint {
     pub fn encode(&self, output: &mut Vec<u8>) {
-        let digest = self.digest.map(|digest| [DIGEST_TAG | digest.count, digest.full_segments.0, digest.tail.0]);
-        self.samples.iter().chain(&digest).flatten().for_each(|&value| output.put_u64_le(value));
-        output.extend(self.is_unverified.then_some(1));
+        postcard::to_io(self, output).expect("a vector takes any value");
     }
 
-    pub fn decode(bytes: &[u8]) -> Self {
-        let decode_sample = |mut input: &[u8]| [(); 3].map(|()| input.get_u64_le());
-        let mut samples = Vec::from_iter(bytes.chunks_exact(size_of::<Sample>()).map(decode_sample));
-        let digest = samples.pop_if(|sample| sample[0] >= DIGEST_TAG).map(|[count, full_segments, tail]| {
-            PrefixDigest { count: count - DIGEST_TAG, full_segments: Digest(full_segments), tail: Digest(tail) }
-        });
-        Self { samples, digest, is_unverified: !bytes.len().is_multiple_of(size_of::<Sample>()) }
-    }
-
-    /// Returns false for a fingerprint of an earlier release.
-    pub fn has_digest(&self) -> bool {
-        self.digest.is_some()
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
     }
 }
 
@@ -89,7 +71,7 @@ impl OutcomeStore {
                 samples.push([sequence, compute_index_hash(outcome.key), dropping_floor]);
             }
         }
-        Ok(StoreFingerprint { samples, digest: Some(digest), is_unverified: false })
+        Ok(StoreFingerprint { samples, digest })
     }
 
     /// Returns whether the store continues the history of `fingerprint`, as far as that can be told. No retention has used a
@@ -123,20 +105,14 @@ impl OutcomeStore {
         Ok(true)
     }
 
-    /// Returns whether a release that logs digests had added outcomes before this start. A log without a digest is then
-    /// older than the store, and may be of another history.
-    pub fn expects_digest(&self) -> bool {
-        self.shared.expects_digest
-    }
-
     /// Returns whether the digest shows that the store has every key of `fingerprint` at its sequence number.
     pub fn is_proven_by(&self, fingerprint: &StoreFingerprint) -> Result<bool> {
         Ok(self.compare_digest(fingerprint)? == Some(true))
     }
 
-    /// Returns `None` if `fingerprint` has no digest, or if the keys of dropped records would be needed.
+    /// Returns `None` if the keys of dropped records would be needed.
     fn compare_digest(&self, fingerprint: &StoreFingerprint) -> Result<Option<bool>> {
-        let Some(expected) = fingerprint.digest else { return Ok(None) };
+        let expected = fingerprint.digest;
         if expected.count > self.get_count() {
             return Ok(Some(false));
         }

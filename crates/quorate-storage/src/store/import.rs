@@ -19,6 +19,7 @@ const CHUNK_COUNT: usize = 256;
 const READ_AHEAD_COUNT: usize = 128;
 const MAX_CACHED_COUNT: usize = 32 * READ_AHEAD_COUNT;
 
+#[expect(clippy::large_enum_variant, reason = "the value is never stored")]
 enum KeyState {
     Unknown,
     Known(Outcome),
@@ -80,7 +81,7 @@ impl<'a> Importer<'a> {
         loop {
             let (searched_segment_number, _) = self.shared.layout.split_sequence(self.shared.get_count());
             let state = self.look_up_key(outcome.key)?;
-            if let KeyState::Known(known) = state
+            if let KeyState::Known(known) = &state
                 && !known.agrees_with(outcome)
             {
                 tracing::error!(?known, imported = ?outcome, "an imported outcome contradicts the stored one");
@@ -97,8 +98,8 @@ impl<'a> Importer<'a> {
     }
 
     fn find_outcome(&mut self, key: IntentKey) -> Result<Option<Outcome>> {
-        if let Some(&outcome) = self.cached_outcomes.get(&key) {
-            return Ok(Some(outcome));
+        if let Some(outcome) = self.cached_outcomes.get(&key) {
+            return Ok(Some(outcome.clone()));
         }
         match self.shared.probe(key) {
             Probe::Absent => return Ok(None),
@@ -106,7 +107,7 @@ impl<'a> Importer<'a> {
             Probe::NeedsRead => {}
         }
         let candidates = self.shared.read_indexed(compute_index_hash(key), &mut self.reader)?;
-        let Some(&(sequence, outcome)) = candidates.iter().find(|(_, outcome)| outcome.key == key) else {
+        let Some((sequence, outcome)) = candidates.into_iter().find(|(_, outcome)| outcome.key == key) else {
             return Ok(None);
         };
         let block_number = sequence / READ_AHEAD_COUNT as u64;

@@ -113,8 +113,8 @@ impl IndexRebuild<'_> {
         if self.drops_unknown_records {
             for sequence in damaged_sequences.into_iter().filter(|sequence| !hashes.contains_key(sequence)) {
                 let (_, index) = layout.split_sequence(sequence);
-                if let Record::Intact(outcome) = unconfirmed[index] {
-                    records[index] = Record::Intact(outcome);
+                if let Record::Intact(outcome) = &unconfirmed[index] {
+                    records[index] = Record::Intact(outcome.clone());
                 }
             }
         }

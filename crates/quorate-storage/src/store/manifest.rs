@@ -1,7 +1,7 @@
 //! The file `manifest`: what each full segment holds, and which files the store has written or verified itself.
 //!
 //! A file's *stamp* is a hash of its inode number, length and modification time. A start reads only the files whose
-//! stamps have changed. The file has one entry of 64 bytes per segment: the fields of [`SegmentEntry`], little-endian,
+//! stamps have changed. The file has one entry of 128 bytes per segment: the fields of [`SegmentEntry`], little-endian,
 //! zeros, and a CRC-32 that starts from the segment's number. `manifest-copy` is equal, because the digest of dropped
 //! records exists nowhere else. An entry that both have lost is computed again from the segment.
 
@@ -15,15 +15,15 @@ use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::bounds::Bounds;
 use super::digest::Digest;
 use super::segment::Layout;
-use super::time_ranges::TimeRange;
 use crate::control::{verify_checksum, write_checksum};
 use crate::error::Result;
 use crate::file::StorageFile;
 
 pub(super) const FILE_NAMES: [&str; 2] = ["manifest", "manifest-copy"];
-const ENTRY_BYTES: usize = 64;
+const ENTRY_BYTES: usize = 128;
 
 /// Matches no file.
 pub(super) const NO_STAMP: u64 = 0;
@@ -54,19 +54,12 @@ pub(super) struct SegmentEntry {
     pub segment_stamp: u64,
     /// Ties the stamp of the index run that ends with this segment to the digests of the run's segments.
     pub run_stamp: u64,
-    pub time_range: TimeRange,
+    pub bounds: Bounds,
 }
 
 impl SegmentEntry {
-    pub fn new(digest: Digest, time_range: TimeRange, segment_stamp: u64) -> Self {
-        Self {
-            digest,
-            retained_digest: digest,
-            previous_digest: digest,
-            segment_stamp,
-            run_stamp: NO_STAMP,
-            time_range,
-        }
+    pub fn new(digest: Digest, bounds: Bounds, segment_stamp: u64) -> Self {
+        Self { digest, retained_digest: digest, previous_digest: digest, segment_stamp, run_stamp: NO_STAMP, bounds }
     }
 
     /// Returns whether a file whose records have `retained_digest` is a version of this segment.
@@ -77,11 +70,21 @@ impl SegmentEntry {
     fn encode(&self, segment_number: u64) -> [u8; ENTRY_BYTES] {
         let mut bytes = [0; ENTRY_BYTES];
         let mut output = &mut bytes[..];
-        let Self { digest, retained_digest, previous_digest, segment_stamp, run_stamp, time_range } = *self;
-        let TimeRange { first_ms, last_ms } = time_range;
-        [digest.0, retained_digest.0, previous_digest.0, segment_stamp, run_stamp, first_ms, last_ms]
-            .into_iter()
-            .for_each(|value| output.put_u64_le(value));
+        let Self { digest, retained_digest, previous_digest, segment_stamp, run_stamp, bounds } = *self;
+        let Bounds { first_ms, last_ms, first_slot, last_slot } = bounds;
+        [
+            digest.0,
+            retained_digest.0,
+            previous_digest.0,
+            segment_stamp,
+            run_stamp,
+            first_ms,
+            last_ms,
+            first_slot,
+            last_slot,
+        ]
+        .into_iter()
+        .for_each(|value| output.put_u64_le(value));
         write_checksum(&mut bytes, segment_number);
         bytes
     }
@@ -94,7 +97,12 @@ impl SegmentEntry {
             previous_digest: Digest(input.get_u64_le()),
             segment_stamp: input.get_u64_le(),
             run_stamp: input.get_u64_le(),
-            time_range: TimeRange { first_ms: input.get_u64_le(), last_ms: input.get_u64_le() },
+            bounds: Bounds {
+                first_ms: input.get_u64_le(),
+                last_ms: input.get_u64_le(),
+                first_slot: input.get_u64_le(),
+                last_slot: input.get_u64_le(),
+            },
         })
     }
 }

@@ -68,67 +68,27 @@ pub(super) fn recover_hashes(
     let Some(stored) = unknown_sequences.first().and_then(|_| Parity::read(layout, segment_number)) else { return };
     let first_sequence = segment_number * layout.segment_capacity;
     let sequences = first_sequence..first_sequence + records.len() as u64;
-    // Format version 5 grouped the records of a sparse segment by their sequence numbers.
-    for positions in [Vec::from_iter(iter_positions(first_sequence, records)), Vec::from_iter(sequences.clone())] {
-        let get_position = |sequence: u64| positions[(sequence - first_sequence) as usize];
-        let get_groups = |sequence| list_groups(get_position(sequence));
-        let mut known = Parity::default();
-        for (sequence, record) in sequences.clone().zip(records) {
-            if let Record::Intact(outcome) = record {
-                known.add_record(get_position(sequence), Digest::from_key(sequence, outcome.key));
-            }
-        }
-        for (&sequence, &hash) in &*hashes {
-            known.add_record(get_position(sequence), Digest::from_hash(sequence, hash));
-        }
-        let mut unknown_counts = [0_usize; DIGEST_COUNT];
-        unknown_sequences
-            .iter()
-            .flat_map(|&sequence| get_groups(sequence))
-            .for_each(|group| unknown_counts[group] += 1);
-        while let Some((sequence, hash)) = unknown_sequences.iter().find_map(|&sequence| {
-            let mut groups = get_groups(sequence).into_iter().filter(|&group| unknown_counts[group] == 1);
-            Some((sequence, groups.find_map(|group| (stored.0[group] - known.0[group]).find_hash(sequence))?))
-        }) {
-            known.add_record(get_position(sequence), Digest::from_hash(sequence, hash));
-            get_groups(sequence).into_iter().for_each(|group| unknown_counts[group] -= 1);
-            unknown_sequences.remove(&sequence);
-            hashes.insert(sequence, hash);
+    let positions = Vec::from_iter(iter_positions(first_sequence, records));
+    let get_position = |sequence: u64| positions[(sequence - first_sequence) as usize];
+    let get_groups = |sequence| list_groups(get_position(sequence));
+    let mut known = Parity::default();
+    for (sequence, record) in sequences.zip(records) {
+        if let Record::Intact(outcome) = record {
+            known.add_record(get_position(sequence), Digest::from_key(sequence, outcome.key));
         }
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use quorate_types::{ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason};
-
-    use super::*;
-    use crate::store::page::compute_index_hash;
-
-    #[test]
-    fn parity_of_format_version_5_gives_the_hashes_of_a_sparse_segment() {
-        let directory = tempfile::tempdir().unwrap();
-        let layout = Layout { directory: directory.path().to_owned(), segment_capacity: 256 };
-        let create_key = |sequence: u64| IntentKey(u128::from(sequence).to_le_bytes());
-        let (mut records, mut parity) = (vec![Record::Dropped; 256], Parity::default());
-        for sequence in (256..512).step_by(3) {
-            parity.add_record(sequence, Digest::from_key(sequence, create_key(sequence)));
-            records[sequence as usize - 256] = Record::Intact(Outcome {
-                key: create_key(sequence),
-                status: OutcomeStatus::Refused { reason: RefusalReason::QuorumTimeout },
-                pinned_slot: None,
-                action_hash: None,
-                voters: ExecutorSet::EMPTY,
-                is_slot_bound: false,
-                details: Default::default(),
-            });
-        }
-        parity.write(&layout, 1).unwrap();
-        let (mut unknown_sequences, mut hashes) = (BTreeSet::from([286, 289, 292]), HashMap::new());
-        unknown_sequences.iter().for_each(|&sequence| records[sequence as usize - 256] = Record::Damaged);
-        let to_entry = |&sequence: &u64| (sequence, compute_index_hash(create_key(sequence)));
-        let expected = HashMap::from_iter(unknown_sequences.iter().map(to_entry));
-        recover_hashes(&layout, 1, &records, &mut unknown_sequences, &mut hashes);
-        assert_eq!((hashes, unknown_sequences.len()), (expected, 0));
+    for (&sequence, &hash) in &*hashes {
+        known.add_record(get_position(sequence), Digest::from_hash(sequence, hash));
+    }
+    let mut unknown_counts = [0_usize; DIGEST_COUNT];
+    unknown_sequences.iter().flat_map(|&sequence| get_groups(sequence)).for_each(|group| unknown_counts[group] += 1);
+    while let Some((sequence, hash)) = unknown_sequences.iter().find_map(|&sequence| {
+        let mut groups = get_groups(sequence).into_iter().filter(|&group| unknown_counts[group] == 1);
+        Some((sequence, groups.find_map(|group| (stored.0[group] - known.0[group]).find_hash(sequence))?))
+    }) {
+        known.add_record(get_position(sequence), Digest::from_hash(sequence, hash));
+        get_groups(sequence).into_iter().for_each(|group| unknown_counts[group] -= 1);
+        unknown_sequences.remove(&sequence);
+        hashes.insert(sequence, hash);
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use quorate_types::{ActionHash, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Signature};
+use quorate_types::{ActionHash, BlockTime, ExecutorSet, IntentKey, Outcome, RequestMetadata, Signature};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreOptions;
@@ -28,20 +28,20 @@ pub fn to_preloaded_intent_id(index: u64) -> String {
 
 /// Returns a synthetic landing in slot 1 whose key and signature depend on `index` alone.
 pub fn create_preloaded_outcome(index: u64) -> Outcome {
-    let key = IntentKey::from_intent_id(&to_preloaded_intent_id(index));
+    let intent_id = to_preloaded_intent_id(index);
+    let key = IntentKey::from_intent_id(&intent_id);
     let mut signature = Signature([0; 64]);
     for (seed, chunk) in (0..).zip(signature.0.as_chunks_mut().0) {
         *chunk = xxh3_64_with_seed(&key.0, seed).to_le_bytes();
     }
-    Outcome {
-        key,
-        status: OutcomeStatus::Submitted { signature, slot: 1 },
+    let mut outcome = Outcome {
         pinned_slot: Some(1),
         action_hash: Some(ActionHash(index + 1)),
         voters: ExecutorSet::from_count(3),
-        is_slot_bound: false,
-        details: Default::default(),
-    }
+        ..Outcome::from_landing(key, signature, BlockTime { slot: 1, time_ms: 0 })
+    };
+    outcome.details.metadata = RequestMetadata::new(&intent_id, None, Some("instructions"));
+    outcome
 }
 
 /// Stores `create_outcome(0..outcome_count)`, whose keys must be distinct, in the empty and closed stores of

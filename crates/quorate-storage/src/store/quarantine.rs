@@ -78,7 +78,8 @@ impl OutcomeStore {
     /// The outcomes keep their sequence numbers. One that matches no damaged record is imported.
     pub fn repair(&self, outcomes: &[Outcome], dropped_hashes: &[u64]) -> Result<()> {
         let mut replacements: HashMap<_, _> = dropped_hashes.iter().map(|&hash| (hash, Record::Dropped)).collect();
-        replacements.extend(outcomes.iter().map(|outcome| (compute_index_hash(outcome.key), Record::Intact(*outcome))));
+        replacements
+            .extend(outcomes.iter().map(|outcome| (compute_index_hash(outcome.key), Record::Intact(outcome.clone()))));
         let damaged_records = self.shared.quarantine.records.load_full();
         let segment_numbers: HashSet<u64> = damaged_records
             .iter()

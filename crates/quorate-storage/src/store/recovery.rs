@@ -8,19 +8,17 @@ use quorate_types::Outcome;
 
 use super::StoreOptions;
 use super::appender::Checkpoint;
+use super::bounds::Bounds;
 use super::digest::Digest;
 use super::index_rebuild::IndexRebuild;
 use super::key_hashes::KeyHashFile;
 use super::manifest::{Manifest, NO_STAMP, SegmentEntry};
 use super::output::Pace;
 use super::run::Run;
-use super::segment::{
-    Layout, RECORD_BYTES, Record, SegmentReader, salvage_stored_records, verify_full_segment, write_segment,
-};
-use super::time_ranges::TimeRange;
+use super::segment::{Layout, Record, SegmentReader, salvage_stored_records, verify_full_segment, write_segment};
 use super::verification::Verifier;
 use crate::error::Result;
-use crate::file::{self, StorageFile};
+use crate::file;
 
 pub(super) struct RecoveredSegments {
     /// One element per full segment.
@@ -47,7 +45,7 @@ pub(super) fn recover_segments(
                 None => suspect_segments.insert(number),
             };
         }
-        match count_dropped_records(layout, number) {
+        match count_dropped_records(layout, manifest, number) {
             Err(error) if error.is_corrupt() => {
                 suspect_segments.insert(number);
                 dropped_counts.push(0);
@@ -74,16 +72,16 @@ pub(super) fn recover_segments(
     Ok(RecoveredSegments { dropped_counts, suspect_segments, tail })
 }
 
-/// Returns the number of dropped records of a full segment. It opens no segment that has the length of a dense one.
-fn count_dropped_records(layout: &Layout, segment_number: u64) -> Result<u32> {
-    let dense_length = Layout::get_record_offset(layout.segment_capacity as usize);
-    if layout.get_segment_path(segment_number).metadata().is_ok_and(|metadata| metadata.len() == dense_length) {
+/// Returns the number of dropped records of a full segment. It opens none that the manifest knows to be dense.
+fn count_dropped_records(layout: &Layout, manifest: &Manifest, segment_number: u64) -> Result<u32> {
+    let is_dense = manifest.find_entry(segment_number).is_some_and(|entry| entry.retained_digest == entry.digest);
+    if is_dense && manifest.is_segment_unchanged(layout, segment_number) {
         return Ok(0);
     }
     verify_full_segment(layout, segment_number)
 }
 
-/// Returns the outcomes of a segment that may be partly written, and truncates it after them. Returns `None` if the
+/// Returns the outcomes of a segment that may be partly written, and removes any later record. Returns `None` if the
 /// segment is full. One with a damaged record is made full by dropping its unused indexes, so that only the index of the
 /// full segments ever refers to damage.
 fn recover_tail(
@@ -97,6 +95,7 @@ fn recover_tail(
     let synced_length = checkpoint.synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
     let valid_count =
         records.iter().skip(synced_length).take_while(|record| !matches!(record, Record::Damaged)).count();
+    let has_invalid_suffix = records.len() > synced_length + valid_count;
     records.resize(synced_length + valid_count, Record::Damaged);
     if records.iter().any(|record| !matches!(record, Record::Intact(_))) {
         if synced_length > 0 && checkpoint.tail_digest != Digest::default() {
@@ -106,19 +105,16 @@ fn recover_tail(
                 Record::Intact(outcome) => digest + Digest::from_key(sequence, outcome.key),
                 _ => digest,
             });
-            let entry = SegmentEntry::new(digest, TimeRange::default(), NO_STAMP);
+            let entry = SegmentEntry::new(digest, Bounds::default(), NO_STAMP);
             manifest.update_entry(segment_number, |recorded| recorded.is_none().then_some(entry))?;
             manifest.sync()?;
         }
         records.resize(layout.segment_capacity as usize, Record::Dropped);
         return write_segment(layout, segment_number, &records, Pace::Unlimited).map(|_| None);
     }
-    if SegmentReader::open(layout, segment_number).is_ok_and(|reader| reader.record_bytes == RECORD_BYTES) {
-        let file = StorageFile::open_writable(&layout.get_segment_path(segment_number), 0)?;
-        file.truncate(Layout::get_record_offset(records.len()))?;
-        file.sync()?;
+    if SegmentReader::open(layout, segment_number).is_ok() && !has_invalid_suffix {
+        file::sync_file(&layout.get_segment_path(segment_number))?;
     } else if !records.is_empty() {
-        // New outcomes are appended behind a valid header of the present format.
         write_segment(layout, segment_number, &records, Pace::Unlimited)?;
     }
     let is_full = records.len() as u64 == layout.segment_capacity;

@@ -1,6 +1,6 @@
 //! Drops slot-bound outcomes that are past their retention, one segment at a time and oldest first.
 
-use quorate_types::{OutcomeStatus, Slot};
+use quorate_types::Slot;
 
 use super::segment::{Layout, Record, salvage_segment};
 use super::segment_salvage::FindHashes;
@@ -27,10 +27,10 @@ pub(super) fn apply_retention(
     let (mut slot_bound_count, mut unpinned_count, mut required_floor) = (0, 0, 0);
     for record in &mut records {
         let Record::Intact(outcome) = record else { continue };
-        if let (None, OutcomeStatus::Submitted { slot, .. }) = (outcome.pinned_slot, outcome.status) {
+        if outcome.lacks_request() {
             // Until the peers drop their copies, a completion may show that this id is slot-bound.
             unpinned_count += 1;
-            required_floor = required_floor.max(slot + 1);
+            required_floor = required_floor.max(outcome.slot + 1);
         } else if let Some(slot) = outcome.pinned_slot.filter(|_| outcome.is_slot_bound) {
             slot_bound_count += 1;
             required_floor = required_floor.max(slot + 1);

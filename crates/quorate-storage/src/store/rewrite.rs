@@ -47,10 +47,10 @@ impl Shared {
                 retained_digest: summary.get_retained_digest(),
                 previous_digest: entry.retained_digest,
                 segment_stamp: NO_STAMP,
-                time_range: if is_dense || entry.time_range.last_ms == u64::MAX {
-                    summary.time_range
+                bounds: if is_dense || entry.bounds.last_ms == u64::MAX {
+                    summary.bounds
                 } else {
-                    entry.time_range.merge(summary.time_range)
+                    entry.bounds.merge(summary.bounds)
                 },
                 ..entry
             })

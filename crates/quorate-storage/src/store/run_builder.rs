@@ -19,7 +19,7 @@ pub(super) const COLLECTED_OFFSET_BITS: u32 = 64 - HASH_BITS;
 
 pub(super) fn get_landing_slot(outcome: &Outcome) -> u64 {
     match outcome.status {
-        OutcomeStatus::Submitted { slot, .. } => slot,
+        OutcomeStatus::Submitted { .. } => outcome.slot,
         OutcomeStatus::Refused { .. } => 0,
     }
 }

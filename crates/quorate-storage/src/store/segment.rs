@@ -1,9 +1,8 @@
-//! Segment files: the outcomes in sequence order, as fixed-size records.
+//! Segment files: the outcomes in sequence order, as [records](super::record), followed by their request data.
 //!
-//! Segment `n` covers the sequence numbers from `n * capacity`. A full segment never changes, except that retention,
-//! a repair or a completion replaces it. A sparse segment lacks some records, and has a bitmap of the others in front of them.
-//!
-//! The magic tells the format version. Full segments of version 1, whose records are shorter, are read as they are.
+//! Segment `n` covers the sequence numbers from `n * capacity`. The last segment has a hole for its future records. A full
+//! segment never changes, except that retention, a repair or a completion replaces it. A sparse segment lacks some records,
+//! and has a bitmap of the others in front of them.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,38 +12,19 @@ use bytes::{Buf, BufMut};
 use quorate_types::Outcome;
 
 use super::output::{FileOutput, Pace};
+use super::record::{RECORD_BYTES, RecordEncoder, VerifiedRecord};
 use super::segment_salvage::{FindHashes, salvage_sparse_segment};
-use super::table::OutcomeBytes;
 use crate::control::{verify_checksum, write_checksum};
 use crate::error::{DecodeError, Result};
 use crate::file::StorageFile;
 
-pub const RECORD_BYTES: usize = Outcome::ENCODED_BYTES + 4;
-pub const SEGMENT_HEADER_BYTES: usize = 12;
-const SEGMENT_MAGIC: [u8; 4] = *b"QRS2";
-const VERSION_1_MAGIC: [u8; 4] = *b"QRSG";
-pub(super) const VERSION_1_RECORD_BYTES: usize = Outcome::VERSION_1_BYTES + 4;
+/// It aligns the records of a dense segment.
+pub const SEGMENT_HEADER_BYTES: usize = RECORD_BYTES;
+const SEGMENT_MAGIC: [u8; 4] = *b"QRS3";
 /// Long reads go in pieces of this many records.
 const READ_RECORD_COUNT: usize = 2048;
 
-/// Returns the encoded outcome and its CRC-32, which starts from `sequence`.
-pub fn encode_record(outcome: &OutcomeBytes, sequence: u64) -> [u8; RECORD_BYTES] {
-    let mut record = [0; RECORD_BYTES];
-    record[..outcome.len()].copy_from_slice(outcome);
-    write_checksum(&mut record, sequence);
-    record
-}
-
-/// `record` is one whole record of either format version.
-pub fn decode_record(record: &[u8], sequence: u64) -> Result<Outcome, DecodeError> {
-    if ![RECORD_BYTES, VERSION_1_RECORD_BYTES].contains(&record.len()) {
-        return Err(DecodeError::Truncated);
-    }
-    let content = verify_checksum(record, sequence)?;
-    Outcome::from_bytes(content).ok_or(DecodeError::OutOfRange { field: "refusal reason", value: content[101].into() })
-}
-
-/// Returns the magic, the number of records that retention dropped, and a CRC-32 that starts from `segment_number`.
+/// Returns the magic, the number of records that retention dropped, zeros, and a CRC-32 that starts from `segment_number`.
 pub fn encode_segment_header(dropped_count: u32, segment_number: u64) -> [u8; SEGMENT_HEADER_BYTES] {
     let mut bytes = [0; SEGMENT_HEADER_BYTES];
     let mut output = &mut bytes[..];
@@ -54,18 +34,16 @@ pub fn encode_segment_header(dropped_count: u32, segment_number: u64) -> [u8; SE
     bytes
 }
 
-/// Returns the number of dropped records and the length of a record.
-pub fn decode_segment_header(bytes: &[u8], segment_number: u64) -> Result<(u32, usize), DecodeError> {
+/// Returns the number of dropped records.
+pub fn decode_segment_header(bytes: &[u8], segment_number: u64) -> Result<u32, DecodeError> {
     let mut input = verify_checksum(bytes.get(..SEGMENT_HEADER_BYTES).ok_or(DecodeError::Truncated)?, segment_number)?;
     let (magic, dropped_count) = (input.get_u32(), input.get_u32_le());
-    if magic.to_be_bytes() == VERSION_1_MAGIC {
-        return Ok((dropped_count, VERSION_1_RECORD_BYTES));
-    }
     DecodeError::check_equal("magic", u32::from_be_bytes(SEGMENT_MAGIC).into(), magic.into())?;
-    Ok((dropped_count, RECORD_BYTES))
+    Ok(dropped_count)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every record is intact")]
 pub(super) enum Record {
     Intact(Outcome),
     Dropped,
@@ -86,14 +64,21 @@ pub(super) fn write_segment(layout: &Layout, number: u64, records: &[Record], pa
         write_checksum(&mut bitmap, number);
         output.write(&bitmap)?;
     }
+    let data_offset = layout.get_data_offset(dropped_count as u32);
+    let mut data_output = FileOutput::new(&file, data_offset, pace);
+    let mut encoder = RecordEncoder { data_offset, ..RecordEncoder::default() };
     for (sequence, record) in (number * layout.segment_capacity..).zip(records) {
         match record {
-            Record::Intact(outcome) => output.write(&encode_record(&outcome.to_bytes(), sequence))?,
-            Record::Damaged => output.write(&[0; RECORD_BYTES])?,
-            Record::Dropped => {}
+            Record::Intact(outcome) => encoder.add_outcome(sequence, outcome),
+            Record::Damaged => encoder.records.extend([0; RECORD_BYTES]),
+            Record::Dropped => continue,
         }
+        output.write(&encoder.records)?;
+        data_output.write(&encoder.request_data)?;
+        encoder.clear_written_data();
     }
     output.finish()?;
+    data_output.finish()?;
     file.publish(&path).map(|()| dropped_count as u32)
 }
 
@@ -104,39 +89,41 @@ pub(super) fn salvage_segment(layout: &Layout, number: u64, find_hashes: FindHas
     Ok(records)
 }
 
-/// Returns the records of a segment up to the end of its file.
+/// Returns the records of a segment up to the last one that it has.
 pub(super) fn salvage_stored_records(layout: &Layout, number: u64, find_hashes: FindHashes) -> Result<Vec<Record>> {
+    let path = layout.get_segment_path(number);
+    let bytes = match StorageFile::open_read_only(&path) {
+        Err(error) if error.is_corrupt() => return Ok(Vec::new()),
+        result => result?.read_intact_bytes()?,
+    };
     match SegmentReader::open(layout, number) {
-        Err(error) if error.is_corrupt() && !layout.get_segment_path(number).exists() => Ok(Vec::new()),
         Err(error) if error.is_corrupt() => {
             // A record verifies only at its own offset, so a wrong guess of the layout yields no wrong outcome.
-            let dense = read_intact_records(layout, &SegmentReader::open_as_dense(layout, number)?)?;
-            let sparse = salvage_sparse_segment(layout, number, find_hashes)?;
+            let dense = decode_records(layout, number, &bytes, &RetainedSet::All);
+            let sparse = salvage_sparse_segment(layout, number, &bytes, find_hashes)?;
             let count_intact = |records: &[Record]| records.iter().filter(|r| matches!(r, Record::Intact(_))).count();
             Ok(if count_intact(&sparse) > count_intact(&dense) { sparse } else { dense })
         }
-        result => read_intact_records(layout, &result?),
+        result => Ok(decode_records(layout, number, &bytes, &result?.retained)),
     }
 }
 
-fn read_intact_records(layout: &Layout, reader: &SegmentReader) -> Result<Vec<Record>> {
-    let stored_count = reader.file.get_length()? / reader.record_bytes as u64;
-    let end_index =
-        if reader.dropped_count > 0 { layout.segment_capacity } else { stored_count.min(layout.segment_capacity) }
-            as usize;
-    let create_record = |index| if reader.retained.contains(index) { Record::Damaged } else { Record::Dropped };
-    let mut records: Vec<_> = (0..end_index).map(create_record).collect();
-    let mut pieces: Vec<_> =
-        (0..end_index).step_by(READ_RECORD_COUNT).map(|i| i..end_index.min(i + READ_RECORD_COUNT)).collect();
-    while let Some(piece) = pieces.pop() {
-        let store_outcome = |sequence, outcome| records[layout.split_sequence(sequence).1] = Record::Intact(outcome);
-        match reader.read_records(piece.clone(), store_outcome) {
-            Err(error) if error.is_corrupt() && piece.len() > 1 => pieces.extend(piece.map(|index| index..index + 1)),
-            Err(error) if error.is_corrupt() => {}
-            result => result?,
+/// `bytes` is the whole file.
+fn decode_records(layout: &Layout, number: u64, bytes: &[u8], retained: &RetainedSet) -> Vec<Record> {
+    let (capacity, is_dense) = (layout.segment_capacity as usize, matches!(retained, RetainedSet::All));
+    let offset = SEGMENT_HEADER_BYTES + if is_dense { 0 } else { layout.get_bitmap_bytes() };
+    let stored = bytes.get(offset..).unwrap_or_default().as_chunks::<RECORD_BYTES>().0;
+    let last_index = || stored[..stored.len().min(capacity)].iter().rposition(|record| *record != [0; RECORD_BYTES]);
+    let length = if is_dense { last_index().map_or(0, |index| index + 1) } else { capacity };
+    let mut stored = stored.iter();
+    let decode_record = |(sequence, index)| {
+        if !retained.contains(index) {
+            return Record::Dropped;
         }
-    }
-    Ok(records)
+        let record = stored.next().and_then(|record| VerifiedRecord::decode(record, sequence).ok());
+        record.and_then(|record| record.to_outcome(bytes, 0).ok()).map_or(Record::Damaged, Record::Intact)
+    };
+    (number * layout.segment_capacity..).zip(0..length).map(decode_record).collect()
 }
 
 pub(super) fn list_damaged_sequences(layout: &Layout, number: u64, records: &[Record]) -> BTreeSet<u64> {
@@ -147,8 +134,13 @@ pub(super) fn list_damaged_sequences(layout: &Layout, number: u64, records: &[Re
 /// Verifies the header and the length of a full segment, and returns its number of dropped records.
 pub(super) fn verify_full_segment(layout: &Layout, number: u64) -> Result<u32> {
     let reader = SegmentReader::open(layout, number)?;
-    let record_count = layout.segment_capacity - u64::from(reader.dropped_count);
-    reader.file.check_length(reader.records_offset + record_count * reader.record_bytes as u64)?;
+    if let Some(index) = (0..layout.segment_capacity as usize).rfind(|&index| reader.retained.contains(index)) {
+        let mut record = [0; RECORD_BYTES];
+        reader.file.read_at(&mut record, layout.get_data_offset(reader.dropped_count) - RECORD_BYTES as u64)?;
+        if let Ok(record) = VerifiedRecord::decode(&record, reader.first_sequence + index as u64) {
+            reader.file.read_at(&mut [0], record.data_range.end as u64 - 1)?;
+        }
+    }
     Ok(reader.dropped_count)
 }
 
@@ -188,7 +180,14 @@ impl Layout {
         self.segment_capacity as usize / 8 + 4
     }
 
-    /// Returns the offset of record `index` in a segment of the present version without dropped records.
+    /// Returns the offset at which the request data begins.
+    pub fn get_data_offset(&self, dropped_count: u32) -> u64 {
+        let record_count = self.segment_capacity - u64::from(dropped_count);
+        let bitmap_bytes = if dropped_count > 0 && record_count > 0 { self.get_bitmap_bytes() } else { 0 };
+        Self::get_record_offset(record_count as usize) + bitmap_bytes as u64
+    }
+
+    /// Returns the offset of record `index` in a segment without dropped records.
     pub fn get_record_offset(index: usize) -> u64 {
         (SEGMENT_HEADER_BYTES + index * RECORD_BYTES) as u64
     }
@@ -240,7 +239,6 @@ pub(super) struct SegmentReader {
     pub segment_number: u64,
     pub dropped_count: u32,
     pub retained: RetainedSet,
-    pub record_bytes: usize,
     first_sequence: u64,
     records_offset: u64,
 }
@@ -251,9 +249,9 @@ impl SegmentReader {
         let file = StorageFile::open_read_only(&path)?;
         let mut header = [0; SEGMENT_HEADER_BYTES];
         file.read_at(&mut header, 0)?;
-        let (dropped_count, record_bytes) = decode_segment_header(&header, segment_number)
-            .and_then(|fields| {
-                DecodeError::check_range("dropped count", fields.0.into(), layout.segment_capacity).map(|()| fields)
+        let dropped_count = decode_segment_header(&header, segment_number)
+            .and_then(|count| {
+                DecodeError::check_range("dropped count", count.into(), layout.segment_capacity).map(|()| count)
             })
             .map_err(|cause| cause.into_corrupt(&path, 0))?;
         let mut records_offset = SEGMENT_HEADER_BYTES as u64;
@@ -269,33 +267,34 @@ impl SegmentReader {
             }
         };
         let first_sequence = segment_number * layout.segment_capacity;
-        Ok(Self { file, segment_number, dropped_count, retained, record_bytes, first_sequence, records_offset })
-    }
-
-    /// Opens a segment without reading its header. The file's length tells a full segment of version 1.
-    fn open_as_dense(layout: &Layout, segment_number: u64) -> Result<Self> {
-        let file = StorageFile::open_read_only(&layout.get_segment_path(segment_number))?;
-        let (first_sequence, records_offset) = (segment_number * layout.segment_capacity, SEGMENT_HEADER_BYTES as u64);
-        let is_version_1 =
-            file.get_length()? == records_offset + layout.segment_capacity * VERSION_1_RECORD_BYTES as u64;
-        let record_bytes = if is_version_1 { VERSION_1_RECORD_BYTES } else { RECORD_BYTES };
-        let retained = RetainedSet::All;
-        Ok(Self { file, segment_number, dropped_count: 0, retained, record_bytes, first_sequence, records_offset })
+        Ok(Self { file, segment_number, dropped_count, retained, first_sequence, records_offset })
     }
 
     /// Verifies the retained records among `indexes`, and calls `visit` with the sequence number and outcome of each.
     pub fn read_records(&self, indexes: Range<usize>, mut visit: impl FnMut(u64, Outcome)) -> Result<()> {
-        let mut offset = self.records_offset + (self.retained.count_before(indexes.start) * self.record_bytes) as u64;
-        let mut buffer = Vec::new();
+        let mut offset = self.records_offset + (self.retained.count_before(indexes.start) * RECORD_BYTES) as u64;
+        let (mut buffer, mut request_data) = (Vec::new(), Vec::new());
         for start in indexes.clone().step_by(READ_RECORD_COUNT) {
             let piece = (start..indexes.end.min(start + READ_RECORD_COUNT)).filter(|&i| self.retained.contains(i));
-            buffer.resize(piece.clone().count() * self.record_bytes, 0);
+            buffer.resize(piece.clone().count() * RECORD_BYTES, 0);
             self.file.read_at(&mut buffer, offset)?;
-            for (index, record) in piece.zip(buffer.chunks(self.record_bytes)) {
+            let mut records = Vec::with_capacity(buffer.len() / RECORD_BYTES);
+            for (index, record) in piece.zip(buffer.chunks(RECORD_BYTES)) {
                 let sequence = self.first_sequence + index as u64;
-                let outcome = decode_record(record, sequence);
-                visit(sequence, outcome.map_err(|cause| cause.into_corrupt(self.file.get_path(), offset))?);
-                offset += self.record_bytes as u64;
+                let record = VerifiedRecord::decode(record, sequence);
+                records.push((sequence, record.map_err(|cause| cause.into_corrupt(self.file.get_path(), offset))?));
+                offset += RECORD_BYTES as u64;
+            }
+            // Only a completion puts request data out of order.
+            for group in records.chunk_by(|(_, first), (_, second)| first.data_range.end == second.data_range.start) {
+                let data_offset = group[0].1.data_range.start;
+                request_data.resize(group[group.len() - 1].1.data_range.end - data_offset, 0);
+                self.file.read_at(&mut request_data, data_offset as u64)?;
+                for (sequence, record) in group {
+                    let to_error =
+                        |cause: DecodeError| cause.into_corrupt(self.file.get_path(), record.data_range.start as u64);
+                    visit(*sequence, record.to_outcome(&request_data, data_offset).map_err(to_error)?);
+                }
             }
         }
         Ok(())

@@ -8,40 +8,46 @@ use std::collections::{BTreeSet, HashMap};
 use quorate_types::Outcome;
 
 use super::page::compute_index_hash;
-use super::segment::{
-    Layout, RECORD_BYTES, Record, SEGMENT_HEADER_BYTES, VERSION_1_RECORD_BYTES, decode_record, decode_segment_header,
-};
+use super::record::{RECORD_BYTES, VerifiedRecord};
+use super::segment::{Layout, Record, SEGMENT_HEADER_BYTES, decode_segment_header};
 use crate::control::compute_checksum;
 use crate::error::Result;
-use crate::file::StorageFile;
 
 /// Returns the key hash of each of the sequence numbers, as far as it is known.
 pub(super) type FindHashes<'a> = &'a dyn Fn(&BTreeSet<u64>) -> Result<HashMap<u64, u64>>;
 
 /// Returns one record for each index. An index is dropped only if the stored records on both sides of it are intact.
-pub(super) fn salvage_sparse_segment(layout: &Layout, number: u64, find_hashes: FindHashes) -> Result<Vec<Record>> {
-    let bytes = StorageFile::open_read_only(&layout.get_segment_path(number))?.read_intact_bytes()?;
-    let body = bytes.get(SEGMENT_HEADER_BYTES + layout.get_bitmap_bytes()..).unwrap_or_default();
-    let capacity = layout.segment_capacity;
+pub(super) fn salvage_sparse_segment(
+    layout: &Layout,
+    number: u64,
+    bytes: &[u8],
+    find_hashes: FindHashes,
+) -> Result<Vec<Record>> {
+    let (capacity, records_offset) = (layout.segment_capacity, SEGMENT_HEADER_BYTES + layout.get_bitmap_bytes());
     let sequences: BTreeSet<u64> = (number * capacity..(number + 1) * capacity).collect();
     let count_intact = |stored: &[Option<(u64, Outcome)>]| stored.iter().flatten().count();
-    let candidates =
-        [VERSION_1_RECORD_BYTES, RECORD_BYTES].map(|length| (length, decode_records(body, length, &sequences)));
-    let (record_bytes, mut stored) =
-        candidates.into_iter().max_by_key(|(_, stored)| count_intact(stored)).expect("the array is not empty");
+    let verified = verify_records(bytes.get(records_offset..).unwrap_or_default(), &sequences);
+    // The request data of the first record follows the last record. If the first is damaged, this is a little late.
+    let data_offset = verified.iter().flatten().map(|(_, record)| record.data_range.start).min().unwrap_or(0);
+    let records_bytes = data_offset.saturating_sub(records_offset);
+    let decode_record = |record: &Option<(u64, VerifiedRecord)>| {
+        record.as_ref().and_then(|(sequence, record)| Some((*sequence, record.to_outcome(bytes, 0).ok()?)))
+    };
+    let mut stored = Vec::from_iter(verified.iter().take(records_bytes / RECORD_BYTES).map(decode_record));
 
     let hashes = find_hashes(&sequences)?;
     // Without the index, only their number shows that the records do not verify by chance.
     let is_plausible = hashes.is_empty() && 2 * count_intact(&stored) > stored.len();
     let is_confirmed =
         |(sequence, outcome): &(u64, Outcome)| hashes.get(sequence) == Some(&compute_index_hash(outcome.key));
-    stored.iter_mut().for_each(|record| *record = record.filter(|record| is_plausible || is_confirmed(record)));
+    stored.iter_mut().for_each(|record| _ = record.take_if(|record| !is_plausible && !is_confirmed(record)));
 
     let mut records = vec![Record::Damaged; capacity as usize];
     // The index after the previous stored record, if the index confirms that one.
     let mut gap_start = Some(0);
-    for record in &stored {
-        let Some((sequence, outcome)) = *record else {
+    let stored_count = stored.len();
+    for record in stored {
+        let Some((sequence, outcome)) = record else {
             gap_start = None;
             continue;
         };
@@ -51,9 +57,9 @@ pub(super) fn salvage_sparse_segment(layout: &Layout, number: u64, find_hashes: 
         }
         (records[index], gap_start) = (Record::Intact(outcome), Some(index + 1));
     }
-    let is_length_intact = match decode_segment_header(&bytes, number) {
-        Ok((dropped_count, _)) => u64::from(dropped_count) + stored.len() as u64 == capacity,
-        Err(_) => !body.is_empty() && body.len().is_multiple_of(record_bytes),
+    let is_length_intact = match decode_segment_header(bytes, number) {
+        Ok(dropped_count) => u64::from(dropped_count) + stored_count as u64 == capacity,
+        Err(_) => stored_count > 0 && stored_count == records_bytes / RECORD_BYTES,
     };
     if let Some(start) = gap_start.filter(|_| is_length_intact && !is_plausible) {
         records[start..].fill(Record::Dropped);
@@ -61,17 +67,17 @@ pub(super) fn salvage_sparse_segment(layout: &Layout, number: u64, find_hashes: 
     Ok(records)
 }
 
-/// Returns the sequence number and the outcome of each record of `body` that verifies under one of `sequences`.
-fn decode_records(body: &[u8], record_bytes: usize, sequences: &BTreeSet<u64>) -> Vec<Option<(u64, Outcome)>> {
+/// Returns the sequence number and the record of each part of `body` that verifies under one of `sequences`.
+fn verify_records<'a>(body: &'a [u8], sequences: &BTreeSet<u64>) -> Vec<Option<(u64, VerifiedRecord<'a>)>> {
     // A CRC is affine, so a start value changes the checksums of all contents of one length in the same bits.
-    let zeros = vec![0; record_bytes - 4];
+    let zeros = [0; RECORD_BYTES - 4];
     let base_checksum = compute_checksum(&zeros, 0);
     let sequences_by_difference: HashMap<u32, u64> =
         sequences.iter().map(|&sequence| (compute_checksum(&zeros, sequence) ^ base_checksum, sequence)).collect();
-    let decode = |record: &[u8]| {
+    let decode = |record: &'a [u8]| {
         let (content, checksum) = record.split_last_chunk()?;
         let sequence = *sequences_by_difference.get(&(u32::from_le_bytes(*checksum) ^ compute_checksum(content, 0)))?;
-        Some((sequence, decode_record(record, sequence).ok()?))
+        Some((sequence, VerifiedRecord::decode(record, sequence).ok()?))
     };
-    body.chunks_exact(record_bytes).map(decode).collect()
+    body.chunks_exact(RECORD_BYTES).take(sequences.len()).map(decode).collect()
 }

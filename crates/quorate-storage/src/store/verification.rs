@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use super::bounds::Bounds;
 use super::digest::Digest;
 use super::filter::FilterEncoder;
 use super::manifest::{Manifest, SegmentEntry, create_stamp, read_stamp};
@@ -17,7 +18,6 @@ use super::output::Pace;
 use super::parity::{Parity, iter_positions};
 use super::run::{Run, RunCursor};
 use super::segment::{Layout, Record, RetainedSet, salvage_segment, write_segment};
-use super::time_ranges::{TimeRange, find_legacy_range};
 use crate::error::{DecodeError, Result};
 use crate::file::sync_file;
 
@@ -30,7 +30,7 @@ pub(super) struct SegmentSummary {
     pub intact_digest: Digest,
     /// Only the index knows the keys of the damaged records, so the caller computes this.
     pub damaged_digest: Digest,
-    pub time_range: TimeRange,
+    pub bounds: Bounds,
     intact_parity: Parity,
     intact: RetainedSet,
     damaged: RetainedSet,
@@ -39,7 +39,7 @@ pub(super) struct SegmentSummary {
 
 impl SegmentSummary {
     pub fn new(layout: &Layout, number: u64, records: &[Record], stamp: u64) -> Self {
-        let (mut intact_digest, mut time_range) = (Digest::default(), TimeRange::default());
+        let (mut intact_digest, mut bounds) = (Digest::default(), Bounds::default());
         let mut intact_parity = Parity::default();
         let first_sequence = number * layout.segment_capacity;
         for ((sequence, record), position) in
@@ -50,9 +50,9 @@ impl SegmentSummary {
                     let digest = Digest::from_key(sequence, outcome.key);
                     intact_digest += digest;
                     intact_parity.add_record(position, digest);
-                    time_range.add_outcome(outcome);
+                    bounds.add_outcome(outcome);
                 }
-                Record::Damaged => time_range = TimeRange::UNBOUNDED,
+                Record::Damaged => bounds = Bounds::UNKNOWN,
                 Record::Dropped => {}
             }
         }
@@ -60,7 +60,7 @@ impl SegmentSummary {
             stamp,
             intact_digest,
             damaged_digest: Digest::default(),
-            time_range,
+            bounds,
             intact_parity,
             intact: RetainedSet::from_records(records, |record| matches!(record, Record::Intact(_))),
             damaged: RetainedSet::from_records(records, |record| matches!(record, Record::Damaged)),
@@ -156,17 +156,17 @@ impl<'a> Verifier<'a> {
         summary.write_parity(self.layout, number)?;
         self.manifest.update_entry(number, |recorded| {
             if let Some(entry) = recorded.filter(|entry| is_known || entry.matches_digest(retained_digest)) {
-                let time_range = entry.time_range.merge(summary.time_range);
-                return Some(SegmentEntry { retained_digest, segment_stamp, time_range, ..entry });
+                let bounds = entry.bounds.merge(summary.bounds);
+                return Some(SegmentEntry { retained_digest, segment_stamp, bounds, ..entry });
             }
-            let mut time_range = summary.time_range;
+            let mut bounds = summary.bounds;
             if summary.has_dropped_records {
-                time_range = time_range.merge(find_legacy_range(self.layout, number).unwrap_or(TimeRange::UNBOUNDED));
+                bounds = Bounds::UNKNOWN;
                 if recorded.is_none() {
                     self.first_unknown_segment.fetch_min(number, Ordering::Relaxed);
                 }
             }
-            Some(SegmentEntry::new(retained_digest, time_range, segment_stamp))
+            Some(SegmentEntry::new(retained_digest, bounds, segment_stamp))
         })
     }
 

@@ -9,8 +9,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quorate_storage::{DataDirectory, OutcomeStore, StorageError, StoreOptions, create_preloaded_outcome};
-use quorate_types::{Outcome, OutcomeDetails, OutcomeStatus, RefusalReason, TokenId};
+use quorate_storage::{
+    DataDirectory, OutcomeStore, StorageError, StoreOptions, create_preloaded_outcome, to_preloaded_intent_id,
+};
+use quorate_types::{Outcome, OutcomeDetails, OutcomeStatus, RefusalReason, RequestMetadata, TokenId};
 
 pub const SEGMENT_CAPACITY: u64 = 256;
 pub const FIRST_TIME_MS: u64 = 1_800_000_000_000;
@@ -27,19 +29,20 @@ pub fn open_store(path: &Path) -> Result<OutcomeStore, StorageError> {
     OutcomeStore::open_with_options(&open_directory(path), create_store_options())
 }
 
-/// Returns an outcome pinned at slot `index`. Every fifth is a refusal, and the others land in slot `index + 1`.
+/// Returns an outcome pinned at slot `index`. It has slot `index + 1`, and every fifth is a refusal.
 pub fn create_outcome(index: u64) -> Outcome {
     let template = create_preloaded_outcome(index);
     let status = match index % 5 {
         2 => OutcomeStatus::Refused { reason: RefusalReason::QuorumTimeout },
-        _ => OutcomeStatus::Submitted { signature: *template.get_signature().unwrap(), slot: index + 1 },
+        _ => template.status,
     };
     let details = OutcomeDetails {
         time_ms: (FIRST_TIME_MS + index).try_into().ok(),
         token: Some(TokenId::from_name(["even", "odd"][index as usize % 2])),
+        metadata: RequestMetadata::new(&to_preloaded_intent_id(index), Some(&"é".repeat(index as usize % 33)), None),
         ..OutcomeDetails::default()
     };
-    Outcome { status, pinned_slot: Some(index), details, ..template }
+    Outcome { status, slot: index + 1, pinned_slot: Some(index), details, ..template }
 }
 
 pub fn insert_outcomes(store: &OutcomeStore, indexes: std::ops::Range<u64>) {

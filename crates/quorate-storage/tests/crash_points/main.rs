@@ -91,7 +91,7 @@ fn store_keeps_every_acknowledged_outcome_at_every_crash_point() {
         for (sequence, outcome) in (0..).zip(&outcomes) {
             let found = store.read(outcome.key).unwrap();
             let may_be_dropped = outcome.is_slot_bound && sequence < FLOOR;
-            assert!(found == (sequence < count).then_some(*outcome) || (may_be_dropped && found.is_none()));
+            assert!(found == (sequence < count).then_some(outcome.clone()) || (may_be_dropped && found.is_none()));
             found_outcomes.extend(found.map(|outcome| (sequence, outcome)));
         }
         assert!(store.scan(0, usize::MAX).unwrap().outcomes == found_outcomes);

@@ -172,7 +172,15 @@ pub fn find_token_violation(builder: &TransactionBuilder, action: &Action, token
 
 pub fn create_request(action: &Action, options: &TransactionOptions) -> Request {
     let (key, body) = (IntentKey::from_intent_id(INTENT_ID), encode_body(action, options).unwrap());
-    Request { key, pinned_slot: SLOT, deadline_ms: 0, flags: RequestFlags::default(), token: None, body }
+    Request {
+        key,
+        pinned_slot: SLOT,
+        deadline_ms: 0,
+        flags: RequestFlags::default(),
+        token: None,
+        body,
+        metadata: Default::default(),
+    }
 }
 
 /// Builds `action` with the default limits and options.

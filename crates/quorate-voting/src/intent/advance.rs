@@ -3,7 +3,7 @@
 use std::ops::BitAnd;
 
 use quorate_rules::{IntentKind, is_answer_durable, is_intent_unknown};
-use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason};
+use quorate_types::{Answer, ExecutorSet, Outcome, PendingReason, RefusalReason};
 use quorate_wire::{Delivery, Message, Rejection, Reply};
 
 use super::{Client, Intent, Stage};
@@ -32,7 +32,7 @@ impl<W> Intent<W> {
             && (is_answer_durable(self.synced_peers, &context.shared.cluster.quorums)
                 || context.shared.confirmed.find_outcome(context.header.key).is_some())
         {
-            context.shared.confirmed.insert(finished.outcome);
+            context.shared.confirmed.insert(finished.outcome.clone());
         }
         if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
             voting.release_resources(context);
@@ -130,7 +130,7 @@ impl<W> Intent<W> {
         let answer = if is_too_old { Answer::OutsideRetention } else { Answer::Unknown };
         for index in (0..self.clients.len()).rev() {
             if is_intent_unknown(self.clients[index].denying_peers, quorums) {
-                answers.push((self.clients.swap_remove(index).waiter, Reply::Answer(answer)));
+                answers.push((self.clients.swap_remove(index).waiter, Reply::Answer(answer.clone())));
             }
         }
     }
@@ -142,7 +142,7 @@ impl<W> Intent<W> {
             return None;
         }
         if !self.clients.is_empty()
-            && let Some(&confirmed) = context.shared.confirmed.find_outcome(context.header.key)
+            && let Some(confirmed) = context.shared.confirmed.find_outcome(context.header.key).cloned()
         {
             finished.merge_outcome(context, &confirmed);
         }
@@ -174,7 +174,7 @@ impl<W> Intent<W> {
         let is_overdue = (!is_durable || awaits_action) && context.poll_retry();
         if is_durable && (!awaits_action || is_overdue) {
             context.header.restart_backoff();
-            return Some(Answer::Final { outcome: finished.outcome, is_conflict: false });
+            return Some(Answer::Final { outcome: finished.outcome.clone(), is_conflict: false });
         }
         // The peers may have dropped the outcome, and then never acknowledge it.
         if is_outside_retention && is_overdue {
@@ -192,7 +192,7 @@ impl<W> Intent<W> {
     }
 
     fn answer_clients(&mut self, answer: &Answer, answers: &mut Vec<(W, Reply)>) {
-        answers.extend(self.clients.drain(..).map(|client| client.create_answer(*answer)));
+        answers.extend(self.clients.drain(..).map(|client| client.create_answer(answer.clone())));
     }
 
     /// Rejects the selected clients whose requests have not started the intent, for lack of a quorum.
@@ -220,7 +220,9 @@ impl<W> Intent<W> {
             if self.clients[index].expiry_us <= context.now_us {
                 // A confirmed outcome waits only for its action.
                 let answer = match context.shared.confirmed.find_outcome(context.header.key) {
-                    Some(&outcome) if self.get_voting().is_none() => Answer::Final { outcome, is_conflict: false },
+                    Some(outcome) if self.get_voting().is_none() => {
+                        Answer::Final { outcome: outcome.clone(), is_conflict: false }
+                    }
                     _ => Answer::Pending(self.get_pending_reason(context)),
                 };
                 self.has_missed_answer |= self.get_voting().is_none();
@@ -261,13 +263,6 @@ impl<W> Client<W> {
 fn create_refusal(context: &Context, voting: &Voting, reason: RefusalReason) -> Outcome {
     let bound_slot = context.header.kind.get_bound_slot();
     let first_pin = voting.get_candidates().list_summaries().first().map(|request| request.pinned_slot);
-    Outcome {
-        key: context.header.key,
-        status: OutcomeStatus::Refused { reason },
-        pinned_slot: bound_slot.or(first_pin),
-        action_hash: None,
-        voters: ExecutorSet::EMPTY,
-        is_slot_bound: bound_slot.is_some(),
-        details: Default::default(),
-    }
+    let refusal = Outcome::from_refusal(context.header.key, reason, context.shared.followed_block);
+    Outcome { pinned_slot: bound_slot.or(first_pin), is_slot_bound: bound_slot.is_some(), ..refusal }
 }

@@ -3,7 +3,7 @@
 mod advance;
 
 use quorate_rules::{Close, IntentKind, Record};
-use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, Request, TokenId};
+use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome, Request, TokenId};
 use quorate_wire::{IntentTerms, Lookup, RequestSummary};
 use smallvec::SmallVec;
 
@@ -63,13 +63,13 @@ pub(super) struct Intent<W> {
 
 impl<W> Intent<W> {
     pub fn new(lookup: Lookup, early_messages: CompactMessages, pool: &mut VotingPool) -> Self {
+        let is_deferred = matches!(lookup, Lookup::Deferred);
         Self {
             stage: match lookup {
                 Lookup::Found(outcome) => Stage::Finished(Finished::from_store(outcome)),
                 _ => Stage::Voting(pool.create_voting(early_messages)),
             },
-            lookup: matches!(lookup, Lookup::Deferred)
-                .then(|| Box::new(PendingLookup { count: 1, ..Default::default() })),
+            lookup: is_deferred.then(|| Box::new(PendingLookup { count: 1, ..Default::default() })),
             clients: SmallVec::new(),
             is_announced: false,
             ingress_peers: ExecutorSet::EMPTY,
@@ -261,6 +261,8 @@ impl<W> Intent<W> {
         is_synced: bool,
         is_ingress: bool,
     ) {
+        let lacks_details =
+            outcome.get_signature().is_some() && (outcome.voters.is_empty() || outcome.action_hash.is_none());
         if !self.update_outcome(context, outcome, OutcomeSource::Peer) {
             return;
         }
@@ -268,8 +270,6 @@ impl<W> Intent<W> {
             self.synced_peers.insert(sender);
         }
         self.reporting_peers.insert(sender);
-        let lacks_details =
-            outcome.get_signature().is_some() && (outcome.voters.is_empty() || outcome.action_hash.is_none());
         if is_ingress {
             if lacks_details { &mut self.querying_peers } else { &mut self.ingress_peers }.insert(sender);
         }
@@ -289,10 +289,8 @@ impl<W> Intent<W> {
             }
             return true;
         }
-        if let (OutcomeSource::Block, OutcomeStatus::Submitted { slot, .. }, None) =
-            (source, outcome.status, context.header.deadline_ms)
-        {
-            context.report_event(Event::UnknownLanding { slot });
+        if source == OutcomeSource::Block && context.header.deadline_ms.is_none() {
+            context.report_event(Event::UnknownLanding { slot: outcome.slot });
         }
         let finished = Finished::from_voting(context, voting, outcome, source);
         // The voters acknowledge a landing sooner than a spare executor can.

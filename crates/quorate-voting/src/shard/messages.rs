@@ -1,7 +1,7 @@
 //! Passes the peers' messages to their intents.
 
 use quorate_types::{ExecutorIndex, KeyPrefix};
-use quorate_wire::{KeyHead, Message, TimeTag};
+use quorate_wire::{KeyHead, Message};
 use smallvec::SmallVec;
 
 use super::{Shard, SharedQueries};
@@ -21,7 +21,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 (check, CompactContent::Vote { round, follows_skips, excluded })
             }
             Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
-            Message::SendNotice { time, .. } => return self.handle_send_notice(sender, prefix, time),
+            Message::SendNotice { .. } => return self.handle_send_notice(sender, prefix),
             message => return self.handle_full_message(sender, message),
         };
         let compact = CompactMessage { sender, check, content, received_us: self.now_us };
@@ -38,13 +38,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     /// A notice only postpones a send, so the intent need not advance before its timer expires.
-    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix, time: TimeTag) {
+    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix) {
         if self.shared.view.unable_to_submit.contains(sender) {
             return;
         }
         for index in self.list_by_prefix(prefix) {
             if let Some(voting) = self.intents.get_mut(index).and_then(|entry| entry.intent.get_voting_mut()) {
-                voting.handle_send_notice(self.now_us, sender, time);
+                voting.handle_send_notice(self.now_us, sender);
             }
         }
     }
@@ -71,7 +71,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     });
                 }
             }
-            Message::Close { terms, round_count, close, followed_slot, needs_reply, token, time } => {
+            Message::Close { terms, round_count, close, followed_slot, needs_reply, token } => {
                 self.load_and_update(terms.key, |intent, context| {
                     context.header.update_kind(terms.kind);
                     // The close of a late or settled copy does not cut short a request that others can still land.
@@ -80,7 +80,6 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     if let Some(voting) = intent.get_voting_mut() {
                         voting.count_followed_slot(sender, followed_slot);
                         voting.update_close_token(token);
-                        voting.update_close_time(time);
                     }
                 })
             }

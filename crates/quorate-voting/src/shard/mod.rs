@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 pub use builds::BuildId;
 use quorate_rules::{IntentKind, LogSequence};
-use quorate_types::{ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
+use quorate_types::{BlockTime, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Membership, Message, Reply, UnfinishedIntent, View};
 use smallvec::SmallVec;
 
@@ -44,7 +44,7 @@ pub struct Shard<W, Q> {
     timers: TimerWheel,
     early_messages: EarlyMessages,
     /// The newest block passed to [`Shard::handle_block`].
-    received_slot: Slot,
+    received_block: BlockTime,
     next_termination_us: u64,
     build_count: BuildNumber,
     build_count_at_new_slot: BuildNumber,
@@ -63,7 +63,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             dirty_indexes: Vec::new(),
             timers: TimerWheel::new(),
             early_messages: EarlyMessages::default(),
-            received_slot: 0,
+            received_block: BlockTime::default(),
             next_termination_us: 0,
             build_count: 0,
             build_count_at_new_slot: 0,
@@ -330,23 +330,23 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     /// Reports that the ledger has accepted, now or earlier, the bytes that this executor submitted for `key`.
-    pub fn handle_receipt(&mut self, key: IntentKey, slot: Slot) {
+    pub fn handle_receipt(&mut self, key: IntentKey, block: BlockTime) {
         self.shared.ledger_link.record_receipt(self.now_us, key);
         self.update_by_key(key, |intent, context| {
-            if let Some(outcome) = intent.get_voting().and_then(|voting| voting.handle_receipt(slot)) {
+            if let Some(outcome) = intent.get_voting().and_then(|voting| voting.handle_receipt(block)) {
                 intent.update_outcome(context, outcome, OutcomeSource::Receipt);
             }
         });
     }
 
-    /// Reports that every landing through `slot` is in the outcome store or was passed to [`Shard::handle_landings`].
-    pub fn handle_block(&mut self, slot: Slot) {
-        self.received_slot = slot;
+    /// Reports that every landing through `block` is in the outcome store or was passed to [`Shard::handle_landings`].
+    pub fn handle_block(&mut self, block: BlockTime) {
+        self.received_block = block;
         self.update_followed_slot();
     }
 
-    /// Handles some of this shard's landings in the block of `slot`, ahead of [`Shard::handle_block`].
-    pub fn handle_landings(&mut self, slot: Slot, landings: &[Landing]) {
+    /// Handles some of this shard's landings in `block`, ahead of [`Shard::handle_block`].
+    pub fn handle_landings(&mut self, block: BlockTime, landings: &[Landing]) {
         for batch in landings.chunks(PREFETCH_BATCH_COUNT) {
             batch.iter().for_each(|landing| self.intents.prefetch_bucket(landing.key.to_prefix()));
             let indexes =
@@ -354,7 +354,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             let indexes: SmallVec<[_; PREFETCH_BATCH_COUNT]> = indexes.collect();
             for (position, landing) in batch.iter().enumerate() {
                 self.prefetch_ahead(&indexes, position);
-                let (key, outcome) = (landing.key, landing.to_outcome(slot));
+                let (key, outcome) = (landing.key, landing.to_outcome(block));
                 self.load_and_update(key, |intent, context| {
                     _ = intent.update_outcome(context, outcome, OutcomeSource::Block)
                 });
@@ -363,9 +363,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     fn update_followed_slot(&mut self) {
-        if self.shared.deferred_landing_count == 0 && self.shared.coverage.followed_slot < self.received_slot {
-            self.shared.coverage.followed_slot = self.received_slot;
-            let later = self.shared.block_waiters.split_off(&(self.received_slot + 1));
+        if self.shared.deferred_landing_count == 0 && self.shared.coverage.followed_slot < self.received_block.slot {
+            (self.shared.coverage.followed_slot, self.shared.followed_block) =
+                (self.received_block.slot, self.received_block);
+            let later = self.shared.block_waiters.split_off(&(self.received_block.slot + 1));
             std::mem::replace(&mut self.shared.block_waiters, later)
                 .values()
                 .for_each(|indexes| self.wake_intents(indexes));

@@ -42,7 +42,7 @@ fn waiters_of_finished_intents_do_not_accumulate_while_no_slot_or_block_arrives(
     for number in 0..100 {
         let (key, deadline_ms) = (IntentKey([number; 16]), shard.now_us / 1000 + 300);
         let (flags, token, body) = Default::default();
-        let request = Request { key, pinned_slot: 1, deadline_ms, flags, token, body };
+        let request = Request { key, pinned_slot: 1, deadline_ms, flags, token, body, metadata: Default::default() };
         shard.handle_message(1, Message::Request { request, is_ingress: false });
         shard.advance_state();
         let mut builds = Vec::new();
@@ -55,6 +55,8 @@ fn waiters_of_finished_intents_do_not_accumulate_while_no_slot_or_block_arrives(
             let outcome = Box::new(Outcome {
                 key,
                 status: OutcomeStatus::Refused { reason: RefusalReason::PinUnavailable },
+                slot: 0,
+                is_migrated: false,
                 pinned_slot: None,
                 action_hash: None,
                 voters: ExecutorSet::EMPTY,

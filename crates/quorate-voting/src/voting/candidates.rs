@@ -3,8 +3,8 @@
 use quorate_rules::{IntentKind, Tally, Version};
 use quorate_spending::Headroom;
 use quorate_types::{
-    ActionHash, BuildError, BuiltTransaction, Execution, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome,
-    OutcomeDetails, OutcomeStatus, RefusalReason, Request, RequestHash, Signature, Slot, TokenId,
+    ActionHash, BlockTime, BuildError, BuiltTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome,
+    RefusalReason, Request, RequestHash, Signature, TokenId,
 };
 use quorate_wire::{Delivery, IntentTerms, RequestSummary, RequestTag, VoteCheck};
 use smallvec::SmallVec;
@@ -68,6 +68,7 @@ impl Candidate {
         let built = self.get_transaction();
         RequestSummary {
             token: self.request.token,
+            metadata: self.request.metadata.clone(),
             pinned_slot: self.request.pinned_slot,
             action_hash: self.action_hash,
             signature_head: built.map(|built| (&built.signature).into()),
@@ -91,19 +92,21 @@ impl Candidate {
     }
 
     /// Returns the outcome of this request's landing with `signature`, which need not be this executor's.
-    pub fn to_outcome(&self, signature: Signature, slot: Slot, voters: ExecutorSet) -> Outcome {
-        let built = self.get_transaction().filter(|built| built.signature == signature);
-        let execution = Execution { fee_lamports: built.map(|built| built.fee_lamports), ..Execution::default() };
-        let fee_payer = built.map(|built| built.fee_payer);
-        Outcome {
-            key: self.request.key,
-            status: OutcomeStatus::Submitted { signature, slot },
+    pub fn to_outcome(&self, signature: Signature, block: BlockTime, voters: ExecutorSet) -> Outcome {
+        let mut outcome = Outcome {
             pinned_slot: Some(self.request.pinned_slot),
             action_hash: Some(self.action_hash),
             voters,
             is_slot_bound: self.request.flags.is_slot_bound,
-            details: OutcomeDetails { token: self.request.token, fee_payer, execution, ..OutcomeDetails::default() },
+            ..Outcome::from_landing(self.request.key, signature, block)
+        };
+        let details = &mut outcome.details;
+        (details.token, details.metadata) = (self.request.token, self.request.metadata.clone());
+        if let Some(built) = self.get_transaction().filter(|built| built.signature == signature) {
+            (details.fee_payer, details.execution.fee_lamports) = (Some(built.fee_payer), Some(built.fee_lamports));
+            details.charge = Some(built.charge.clone());
         }
+        outcome
     }
 }
 

@@ -3,7 +3,7 @@
 //! Each ballot is sent once, in compact form. Everything beyond that takes tokens from the shard's retry budget.
 
 use quorate_rules::{IntentKind, Record, Vote};
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome};
 use quorate_wire::{LandingReport, Message, VoteCheck};
 
 use super::candidates::Candidates;
@@ -129,14 +129,14 @@ impl Exchange {
                     }
                     records.get_tally().get_round_count(sender) <= round.into()
                 }
-                CompactContent::Outcome(LandingReport { slot_offset, voters, .. }) => {
+                CompactContent::Outcome(LandingReport { slot_offset, time_ms, voters, .. }) => {
                     let Some((candidate, built)) =
                         candidate.and_then(|candidate| Some((candidate, candidate.get_transaction()?)))
                     else {
                         return true;
                     };
                     let slot = candidate.request.pinned_slot + u64::from(slot_offset);
-                    outcome = Some(candidate.to_outcome(built.signature, slot, voters));
+                    outcome = Some(candidate.to_outcome(built.signature, BlockTime { slot, time_ms }, voters));
                     false
                 }
             }

@@ -17,9 +17,10 @@ use std::ops::RangeInclusive;
 use quorate_rules::{Certificate, Close, IntentKind, Record, Tally, Vote};
 use quorate_spending::Headroom;
 use quorate_types::{
-    Answer, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, TokenId, prefetch_value,
+    Answer, BlockTime, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, TokenId,
+    prefetch_value,
 };
-use quorate_wire::{Message, RequestSummary, TimeTag, UnfinishedIntent};
+use quorate_wire::{Message, RequestSummary, UnfinishedIntent};
 
 use self::build_plan::BuildPlan;
 pub(super) use self::candidates::Candidate;
@@ -202,26 +203,14 @@ impl Voting {
     }
 
     /// Returns the outcome that the ledger's receipt for this executor's copy proves.
-    pub fn handle_receipt(&self, slot: Slot) -> Option<Outcome> {
+    pub fn handle_receipt(&self, block: BlockTime) -> Option<Outcome> {
         let certificate = self.get_certificate().filter(|_| self.submission.has_sent())?;
         let candidate = self.candidates.find_by_version(&certificate.version)?;
-        Some(candidate.to_outcome(candidate.get_transaction()?.signature, slot, certificate.voters))
+        Some(candidate.to_outcome(candidate.get_transaction()?.signature, block, certificate.voters))
     }
 
-    pub fn handle_send_notice(&mut self, now_us: u64, sender: ExecutorIndex, time: TimeTag) {
-        self.submission.handle_notice(now_us, sender, time);
-    }
-
-    pub fn update_close_time(&mut self, time: Option<TimeTag>) {
-        self.records.update_close_time(time);
-    }
-
-    /// Returns the time of the first send of a landing, or of the first close of a refusal.
-    pub fn get_shared_time(&self, outcome: &Outcome) -> Option<TimeTag> {
-        match outcome.status {
-            OutcomeStatus::Submitted { .. } => self.submission.get_first_send_time(),
-            OutcomeStatus::Refused { .. } => self.records.get_first_close_time(),
-        }
+    pub fn handle_send_notice(&mut self, now_us: u64, sender: ExecutorIndex) {
+        self.submission.handle_notice(now_us, sender);
     }
 
     pub fn handle_charge_notice(&mut self, context: &Context, request: Box<RequestSummary>, deadline_ms: u64) {
@@ -313,7 +302,11 @@ impl Voting {
 
     /// Adds what this executor knows of the request that landed to `outcome`, which may come from a block alone.
     pub fn complete_outcome(&self, outcome: &mut Outcome) {
-        let OutcomeStatus::Submitted { signature, slot } = outcome.status else {
+        let OutcomeStatus::Submitted { signature } = outcome.status else {
+            if let Some(request) = self.candidates.list_summaries().first().filter(|_| outcome.details.token.is_none())
+            {
+                outcome.details.metadata = request.metadata.clone();
+            }
             outcome.details.token = outcome.details.token.or_else(|| self.find_first_token());
             return;
         };
@@ -330,12 +323,16 @@ impl Voting {
         let known_voters =
             self.get_certificate().map(|certificate| certificate.voters).or(report.map(|report| report.voters));
         let voters = known_voters.filter(|_| outcome.voters.is_empty()).unwrap_or(outcome.voters);
-        let mut own = landed.to_outcome(signature, slot, voters);
+        let mut own = landed.to_outcome(signature, outcome.get_block_time(), voters);
+        if report.is_some_and(|report| !report.has_charge) {
+            own.details.charge.get_or_insert_default();
+        }
         // A minority cannot tell its request from an equal one that another token gave to the majority.
-        own.details.token = own.details.token.filter(|_| !voters.is_empty());
+        if voters.is_empty() {
+            (own.details.token, own.details.metadata) = Default::default();
+        }
         // The ledger's fee and a peer's token take precedence.
-        outcome.details.merge(&own.details);
-        *outcome = Outcome { details: outcome.details, ..own };
+        outcome.merge(&own);
     }
 
     /// Returns whether this executor built the request that has landed in other bytes.

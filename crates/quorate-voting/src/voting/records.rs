@@ -2,7 +2,7 @@
 
 use quorate_rules::{Close, LogSequence, Record, Tally, UnsyncedRecord, Version, Vote};
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, Slot, TokenId};
-use quorate_wire::{Cluster, LogRecord, Message, TimeTag, UnfinishedIntent};
+use quorate_wire::{Cluster, LogRecord, Message, UnfinishedIntent};
 
 use super::candidates::Candidates;
 use crate::Event;
@@ -21,7 +21,6 @@ pub struct Records {
     first_sequence: Option<LogSequence>,
     /// The token that this executor's close names: that of a logged request, a client's call or a peer's close.
     close_token: Option<TokenId>,
-    first_close_time: Option<TimeTag>,
 }
 
 impl Records {
@@ -39,14 +38,6 @@ impl Records {
 
     pub fn update_close_token(&mut self, token: Option<TokenId>) {
         self.close_token = self.close_token.or(token);
-    }
-
-    pub fn get_first_close_time(&self) -> Option<TimeTag> {
-        self.first_close_time
-    }
-
-    pub fn update_close_time(&mut self, time: Option<TimeTag>) {
-        self.first_close_time = self.first_close_time.into_iter().chain(time).reduce(TimeTag::choose_earlier);
     }
 
     pub fn has_own_record(&self) -> bool {
@@ -173,7 +164,6 @@ impl Records {
 
     fn append_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) -> LogSequence {
         if record.close.is_some() {
-            self.update_close_time(Some(TimeTag::from_time_ms(context.get_cluster_time_us() / 1000)));
             let request_token = candidates.find_first_token();
             self.close_token = request_token.or(self.close_token);
             if let (None, Some(token)) = (request_token, self.close_token) {
@@ -290,11 +280,8 @@ impl Records {
         let Some(close) = self.tally.get_close(own_index) else { return false };
         let (terms, round_count) = (context.header.get_terms(), self.tally.get_round_count(own_index) as u8);
         let (followed_slot, token) = (context.shared.coverage.followed_slot, self.close_token);
-        let time = self.first_close_time;
-        context.send_message(
-            receivers,
-            Message::Close { terms, round_count, close, followed_slot, needs_reply, token, time },
-        );
+        context
+            .send_message(receivers, Message::Close { terms, round_count, close, followed_slot, needs_reply, token });
         true
     }
 }

@@ -1,9 +1,7 @@
 //! The ledger connection of an executor.
 
 use quorate_rules::{CertifiedTransaction, GenesisHash};
-use quorate_types::{
-    Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails, OutcomeStatus, Signature, Slot,
-};
+use quorate_types::{BlockTime, Execution, FeePayerId, IntentKey, Outcome, Signature, Slot};
 
 /// A transaction of one of the cluster's fee payers in a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,18 +13,11 @@ pub struct Landing {
 }
 
 impl Landing {
-    /// Returns what the block of `slot` shows of the outcome.
-    pub fn to_outcome(self, slot: Slot) -> Outcome {
-        let Self { key, signature, fee_payer, execution } = self;
-        Outcome {
-            key,
-            status: OutcomeStatus::Submitted { signature, slot },
-            pinned_slot: None,
-            action_hash: None,
-            voters: ExecutorSet::EMPTY,
-            is_slot_bound: false,
-            details: OutcomeDetails { fee_payer: Some(fee_payer), execution, ..OutcomeDetails::default() },
-        }
+    /// Returns what `block` shows of the outcome.
+    pub fn to_outcome(self, block: BlockTime) -> Outcome {
+        let mut outcome = Outcome::from_landing(self.key, self.signature, block);
+        (outcome.details.fee_payer, outcome.details.execution) = (Some(self.fee_payer), self.execution);
+        outcome
     }
 }
 

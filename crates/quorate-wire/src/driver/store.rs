@@ -1,10 +1,9 @@
 //! The outcome store of an executor.
 
-use std::ops::Range;
-
 use quorate_types::{IntentKey, Outcome, Slot};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a look-up must not allocate")]
 pub enum Lookup {
     Absent,
     Found(Outcome),
@@ -55,8 +54,8 @@ pub trait Store {
     /// Returns the outcomes of up to `limit` sequence numbers from `sequence`, and the number that follows them.
     fn scan_outcomes(&self, sequence: u64, limit: usize) -> impl Future<Output = Result<(Vec<Outcome>, u64), Damaged>>;
 
-    /// Replaces the stored outcomes with `sequences` by their `copies`, except for the time. Returns false if it cannot yet.
-    fn complete_outcomes(&self, sequences: Range<u64>, copies: &[Outcome]) -> impl Future<Output = bool>;
+    /// Durably [merges](Outcome::merge) each of `replicas` into the stored outcome of its key. Returns false if it cannot yet.
+    fn complete_outcomes(&self, replicas: &[Outcome]) -> impl Future<Output = bool>;
 
     /// Makes every outcome durable, and returns the synced count.
     fn sync_store(&self) -> impl Future<Output = u64>;

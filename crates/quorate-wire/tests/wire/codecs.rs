@@ -9,14 +9,16 @@ use crate::strategies::*;
 fn generate_outcome() -> impl Strategy<Value = Outcome> {
     let slot = || 0..1_u64 << 48;
     let status = prop_oneof![
-        (any::<[u8; 64]>(), slot())
-            .prop_map(|(bytes, slot)| OutcomeStatus::Submitted { signature: Signature(bytes), slot }),
+        any::<[u8; 64]>().prop_map(|bytes| OutcomeStatus::Submitted { signature: Signature(bytes) }),
         prop::sample::select(RefusalReason::ALL).prop_map(|reason| OutcomeStatus::Refused { reason }),
     ];
-    let fields = (status, prop::option::of(slot()), prop::option::of(1..u64::MAX), any::<([u8; 16], u8, bool)>());
-    fields.prop_map(|(status, pinned_slot, action_hash, (key, voters, is_slot_bound))| Outcome {
+    let fields =
+        (status, slot(), prop::option::of(slot()), prop::option::of(1..u64::MAX), any::<([u8; 16], u8, bool)>());
+    fields.prop_map(|(status, slot, pinned_slot, action_hash, (key, voters, is_slot_bound))| Outcome {
         key: IntentKey(key),
         status,
+        slot,
+        is_migrated: slot % 2 == 0,
         pinned_slot,
         action_hash: action_hash.map(ActionHash),
         voters: ExecutorSet(voters),
@@ -31,7 +33,7 @@ proptest! {
     #[test]
     fn records_and_outcomes_round_trip(record in generate_record(), outcome in generate_outcome(), deadline_ms: u64) {
         let terms = IntentTerms { key: outcome.key, kind: IntentKind::from_bound_slot(outcome.pinned_slot), deadline_ms };
-        for log_record in [LogRecord::Outcome(outcome), LogRecord::Intent { terms, record: record.clone(), requests: Default::default() }] {
+        for log_record in [LogRecord::Outcome(outcome.clone()), LogRecord::Intent { terms, record: record.clone(), requests: Default::default() }] {
             let mut bytes = Vec::new();
             log_record.encode(&mut bytes);
             prop_assert_eq!(LogRecord::decode(&bytes), Ok(log_record));
@@ -57,7 +59,7 @@ proptest! {
     #[test]
     fn other_format_version_is_rejected(version in 8..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
-        prop_assert_eq!(LogRecord::decode(&bytes), Err(DecodeError::Version { actual: version, expected: 6 }));
+        prop_assert_eq!(LogRecord::decode(&bytes), Err(DecodeError::Version { actual: version, expected: 7 }));
         let error = DecodeError::Version { actual: version, expected: 7 };
         prop_assert_eq!(HeaderCodec::new(&Incarnations::default()).decode_header(1, &mut &bytes[..]), Err(error));
     }
@@ -82,7 +84,15 @@ fn value_that_a_shard_uses_as_an_index_is_checked() {
         }
     };
     let body = vec![0; Request::MAX_BODY_BYTES + 1].into();
-    let request = Request { key, pinned_slot: 0, deadline_ms: 0, flags: Default::default(), token: None, body };
+    let request = Request {
+        key,
+        pinned_slot: 0,
+        deadline_ms: 0,
+        flags: Default::default(),
+        token: None,
+        body,
+        metadata: Default::default(),
+    };
     for (message, field, value) in [
         (create_message(5, 1), "author", 5),
         (create_message(4, MAX_ROUND_COUNT + 1), "round_count", MAX_ROUND_COUNT + 1),

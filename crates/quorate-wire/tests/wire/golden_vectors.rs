@@ -5,12 +5,12 @@ use std::num::{NonZeroU32, NonZeroU64};
 use quorate_rules::{FeePayerReport, Incarnation, Incarnations, IntentKind, Record};
 use quorate_types::{
     ActionHash, Budget, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails,
-    OutcomeStatus, RefusalReason, Request, RequestFlags, Resource, Signature, TokenId,
+    OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Resource, Signature, TokenId,
 };
 use quorate_wire::{
     CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Frame, HeaderCodec, Heartbeat, HeartbeatExtension,
     IntentTerms, LandingReport, LogPosition, LogRecord, Message, PersistentState, Phase, RequestSummary,
-    SpendingReport, StopIds, StorePosition, TimeTag, VoteCheck, decode_frame, encode_value,
+    SpendingReport, StopIds, StorePosition, VoteCheck, decode_frame, encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -23,24 +23,31 @@ const INCARNATION: Incarnation = Incarnation { slot: 300, counter: 2, nonce: 3 }
 const INCARNATIONS: Incarnations = Incarnations([INCARNATION; 7]);
 const LOG_POSITION: LogPosition = LogPosition { incarnation: INCARNATION, sequence: 4 };
 const STORE_POSITION: StorePosition = StorePosition { incarnation: INCARNATION, outcome_count: 5 };
-const OUTCOME: Outcome = Outcome {
-    key: KEY,
-    status: OutcomeStatus::Submitted { signature: Signature([0xab; 64]), slot: 301 },
-    pinned_slot: Some(300),
-    action_hash: Some(ActionHash(6)),
-    voters: ExecutorSet(0b1011),
-    is_slot_bound: true,
-    details: OutcomeDetails {
-        time_ms: NonZeroU64::new(DEADLINE_MS),
-        token: Some(TokenId(NonZeroU32::MIN)),
-        fee_payer: Some(FeePayerId(NonZeroU32::MAX)),
-        execution: Execution {
-            error: Some(ExecutionError::UNKNOWN),
-            fee_lamports: Some(5_000),
-            solana_slot: Some(1_301),
+
+fn create_outcome() -> Outcome {
+    Outcome {
+        key: KEY,
+        status: OutcomeStatus::Submitted { signature: Signature([0xab; 64]) },
+        slot: 301,
+        is_migrated: false,
+        pinned_slot: Some(300),
+        action_hash: Some(ActionHash(6)),
+        voters: ExecutorSet(0b1011),
+        is_slot_bound: true,
+        details: OutcomeDetails {
+            time_ms: NonZeroU64::new(DEADLINE_MS),
+            token: Some(TokenId(NonZeroU32::MIN)),
+            fee_payer: Some(FeePayerId(NonZeroU32::MAX)),
+            execution: Execution {
+                error: Some(ExecutionError::UNKNOWN),
+                fee_lamports: Some(5_000),
+                solana_slot: Some(1_301),
+            },
+            metadata: RequestMetadata::new("id", Some("label"), Some("rebalance")),
+            charge: Some(Default::default()),
         },
-    },
-};
+    }
+}
 
 fn create_request() -> Request {
     let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
@@ -49,7 +56,8 @@ fn create_request() -> Request {
         pinned_slot: 300,
         deadline_ms: DEADLINE_MS,
         flags,
-        token: OUTCOME.details.token,
+        metadata: create_outcome().details.metadata,
+        token: create_outcome().details.token,
         body: b"\0body"[..].into(),
     }
 }
@@ -62,11 +70,12 @@ const STOP_IDS: StopIds = [Some(26), None, None, None, None, None, None];
 
 fn create_summary() -> RequestSummary {
     RequestSummary {
-        token: OUTCOME.details.token,
+        token: create_outcome().details.token,
         pinned_slot: 300,
         action_hash: ActionHash(6),
-        signature_head: OUTCOME.get_signature().map(Into::into),
+        signature_head: create_outcome().get_signature().map(Into::into),
         charge: vec![(Resource::Fee, 5_000), (Resource::Transfer, 19), (Resource::Mint([18; 32]), 20)],
+        metadata: Default::default(),
     }
 }
 
@@ -83,12 +92,14 @@ pub fn list_frames() -> Vec<Frame> {
             report: LandingReport {
                 request_tag: create_version(1).request_hash.into(),
                 slot_offset: 1,
+                time_ms: DEADLINE_MS,
+                has_charge: false,
                 voters: ExecutorSet(0b111),
             },
         },
         Message::OutcomeAcknowledgement { head: key.into() },
         Message::Record { terms: TERMS, author, record },
-        Message::Outcome { outcome: Box::new(OUTCOME), is_synced: true, is_ingress: false },
+        Message::Outcome { outcome: Box::new(create_outcome()), is_synced: true, is_ingress: false },
         Message::Query { key, needs_records: true, is_ingress: false, query_id: 7 },
         Message::PrefixQuery { prefix },
         Message::NoRecord { key, query_id: 7, retention_watermark: 5 },
@@ -98,11 +109,10 @@ pub fn list_frames() -> Vec<Frame> {
             close: create_record().close.unwrap(),
             followed_slot: 6,
             needs_reply: true,
-            token: OUTCOME.details.token,
-            time: Some(TimeTag::from_time_ms(0xcafe)),
+            token: create_outcome().details.token,
         },
         Message::AcknowledgementRequest { key },
-        Message::SendNotice { prefix, time: TimeTag::from_time_ms(0x01_beef) },
+        Message::SendNotice { prefix },
         Message::ChargeNotice { terms: TERMS, request: Box::new(create_summary()) },
     ];
     let mut heartbeat = Heartbeat {
@@ -127,7 +137,7 @@ pub fn list_frames() -> Vec<Frame> {
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
     let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)] };
-    let amounts = vec![(Budget { token: OUTCOME.details.token, resource: Resource::Transfer }, 19)];
+    let amounts = vec![(Budget { token: create_outcome().details.token, resource: Resource::Transfer }, 19)];
     let spending = SpendingReport { period_start_s: 18, slot: 299, amounts, unconfirmed_amounts: vec![20] };
     messages
         .into_iter()
@@ -146,11 +156,14 @@ fn list_log_records() -> [LogRecord; 11] {
         retention_watermark: 17,
         ..PersistentState::from_init()
     };
-    let (token, mint) = (OUTCOME.details.token, Resource::Mint([18; 32]));
+    let (token, mint) = (create_outcome().details.token, Resource::Mint([18; 32]));
     [
         LogRecord::Intent { terms: TERMS, record: create_record(), requests: [create_summary()].into() },
-        LogRecord::Outcome(OUTCOME),
-        LogRecord::Outcome(Outcome { status: OutcomeStatus::Refused { reason: RefusalReason::StalePin }, ..OUTCOME }),
+        LogRecord::Outcome(create_outcome()),
+        LogRecord::Outcome(Outcome {
+            status: OutcomeStatus::Refused { reason: RefusalReason::StalePin },
+            ..create_outcome()
+        }),
         LogRecord::PersistentState(Box::new(progress)),
         LogRecord::Spending([(Budget { token, resource: mint }, Counter { updated_s: 21, spent: 22 })].into()),
         LogRecord::Charge(KEY, [(Budget { token: None, resource: Resource::Fee }, Counter::default())].into()),
@@ -226,64 +239,7 @@ fn encodings_match_the_golden_vectors() {
 }
 
 #[test]
-fn time_tag_gives_only_a_time_that_is_near() {
-    for now_ms in [0x10_0000, 0x10_7fff, 0x10_ffff, 1_799_366_400_000] {
-        let resolve = |time_ms| TimeTag::from_time_ms(time_ms).resolve_time_ms(now_ms);
-        assert!((now_ms - 500..=now_ms + 500).all(|time_ms| resolve(time_ms) == Some(time_ms)), "now_ms={now_ms}");
-        assert_eq!([now_ms - 40_000, now_ms - 501, now_ms + 501].map(resolve), [None; 3]);
-        let [earlier, later] = [now_ms - 1, now_ms + 1].map(TimeTag::from_time_ms);
-        assert_eq!([earlier.choose_earlier(later), later.choose_earlier(earlier)], [earlier; 2]);
-    }
-}
-
-#[test]
 fn intent_key_is_the_start_of_the_sha_256() {
     // The "abc" vector of FIPS 180.
     assert_eq!(IntentKey::from_intent_id("abc").to_string(), "ba7816bf8f01cfea414140de5dae2223");
-}
-
-fn decode_log_records(text: &str) -> Vec<LogRecord> {
-    text.lines().map(|line| LogRecord::decode(&hex::decode(line).unwrap()).unwrap()).collect()
-}
-
-#[test]
-fn log_records_of_format_version_1_decode() {
-    let expected = list_log_records().map(|record| match record {
-        LogRecord::Intent { record, .. } => LogRecord::Intent {
-            terms: IntentTerms { kind: IntentKind::Ordinary, ..TERMS },
-            record,
-            requests: Default::default(),
-        },
-        LogRecord::Outcome(outcome) => LogRecord::Outcome(Outcome { details: OutcomeDetails::default(), ..outcome }),
-        progress => progress,
-    });
-    assert_eq!(decode_log_records(include_str!("version_1_log_records.txt")), expected[..4]);
-}
-
-#[test]
-fn log_records_of_format_version_2_decode() {
-    let mut expected = list_log_records();
-    expected[0] = LogRecord::Intent { terms: TERMS, record: create_record(), requests: Default::default() };
-    assert_eq!(decode_log_records(include_str!("version_2_log_records.txt")), expected[..4]);
-}
-
-#[test]
-fn log_records_of_format_version_3_decode() {
-    assert_eq!(decode_log_records(include_str!("version_3_log_records.txt")), list_log_records()[..6]);
-}
-
-#[test]
-fn log_records_of_format_version_4_decode() {
-    let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
-    let progress = LogRecord::PersistentState(Box::new(PersistentState {
-        checkpoint: Some(checkpoint),
-        ..PersistentState::default()
-    }));
-    let expected = Vec::from_iter(list_log_records().into_iter().take(7).chain([progress]));
-    assert_eq!(decode_log_records(include_str!("version_4_log_records.txt")), expected);
-}
-
-#[test]
-fn log_records_of_format_version_5_decode() {
-    assert_eq!(decode_log_records(include_str!("version_5_log_records.txt")), list_log_records()[..10]);
 }

@@ -87,8 +87,18 @@ fn create_request(address_numbers: &[u32]) -> Frame {
     let addresses = address_numbers.iter().flat_map(|number| number.to_le_bytes().repeat(8));
     let body = [address_numbers.len() as u8].into_iter().chain(addresses).chain(*b"rest").collect();
     let flags = RequestFlags::default();
-    let request =
-        Request { key: IntentKey([7; 16]), pinned_slot: 300, deadline_ms: 1_800_000_000_300, flags, token: None, body };
+    // The ids of consecutive requests share prefixes of several lengths, and every third key cannot be derived.
+    let number = address_numbers.iter().fold(0_u32, |sum, number| sum.wrapping_add(*number));
+    let intent_id = format!("id/{number}");
+    let request = Request {
+        key: if number % 3 == 0 { IntentKey([7; 16]) } else { IntentKey::from_intent_id(&intent_id) },
+        pinned_slot: 300,
+        deadline_ms: 1_800_000_000_300,
+        flags,
+        token: None,
+        body,
+        metadata: quorate_types::RequestMetadata::new(&intent_id, None, None),
+    };
     Frame::Message(Message::Request { request, is_ingress: true })
 }
 
@@ -191,6 +201,7 @@ fn generate_frame() -> impl Strategy<Value = Frame> {
                 flags,
                 token: std::num::NonZeroU32::new(u32::from(key[0] % 3) << 30).map(quorate_types::TokenId),
                 body: body.into(),
+                metadata: Default::default(),
             };
             Frame::Message(Message::Request { request, is_ingress })
         });

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use jiff::Timestamp;
 use quorate_api::proto::StoredOutcome;
 
-const CSV_COLUMNS: [&str; 16] = [
+const CSV_COLUMNS: [&str; 18] = [
     "time",
     "time_ms",
     "token",
@@ -22,6 +22,8 @@ const CSV_COLUMNS: [&str; 16] = [
     "solana_slot",
     "pinned_slot",
     "voters",
+    "label",
+    "strategy",
 ];
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -64,6 +66,8 @@ fn format_row(outcome: &StoredOutcome) -> [String; CSV_COLUMNS.len()] {
         format_number(outcome.solana_slot),
         format_number(outcome.pinned_slot),
         protect_text(&outcome.voters.join(" ")),
+        protect_text(&format_text(&outcome.label)),
+        protect_text(&format_text(&outcome.strategy)),
     ]
 }
 

@@ -1,13 +1,10 @@
 //! `quorate outcomes` is complete and right, or it fails and says what is missing.
 
-use std::io::Read;
-
 use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
-use quorate_config::TokenGrant;
 use serde_json::Value;
 
-use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};
+use crate::cluster::{TIMEOUT, TestCluster, create_intent, wait_until};
 
 #[tokio::test]
 async fn outcomes_are_exported_by_period_token_and_id() {
@@ -140,73 +137,6 @@ async fn retention_starts_at_the_final_block_and_an_export_reports_it() {
     assert_eq!(cluster.run_command(&["outcomes", "--since", "2200-01-01"]), (0, String::new()));
 }
 
-/// Empties the data directories of `indexes`, one after another.
-async fn replace_disks(cluster: &TestCluster, indexes: &[usize]) {
-    for &index in indexes {
-        let fault_id = cluster.apply_fault(FaultKind::Wipe, &cluster.description.executors[index].name);
-        cluster.cluster.undo_fault(fault_id).unwrap();
-        cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
-    }
-}
-
-#[tokio::test]
-async fn replaced_disks_move_no_outcome_across_a_bound_with_exit_code_0() {
-    let cluster = TestCluster::start().await;
-    assert_eq!(cluster.submit(0, &create_intent("first", 1)).await["status"], "submitted");
-    let mut copies = Vec::new();
-    for index in 0..EXECUTOR_COUNT {
-        wait_until(async || cluster.get(index, "/v1/outcomes?wait_ms=0").await.1["position"] == 1).await;
-        copies.push((cluster.get(index, "/v1/outcomes").await.1["outcomes"][0]["time_ms"].as_u64().unwrap(), index));
-    }
-    copies.sort_unstable();
-    let (median_ms, last_ms) = (copies[2].0, copies[4].0);
-    let export = |bound: &str, time_ms: u64| {
-        let (exit_code, text) = cluster.run_command(&["outcomes", bound, &time_ms.to_string()]);
-        (exit_code, text.matches("\"signature\"").count())
-    };
-    wait_until(async || export("--since", median_ms) == (0, 1)).await;
-
-    replace_disks(&cluster, &[copies[2].1, copies[3].1]).await;
-    wait_until(async || export("--until", last_ms + 1) == (0, 1)).await;
-    // Two lost copies leave any time from the earliest to the latest of the other three.
-    if copies[0].0 < last_ms {
-        assert_eq!([export("--until", last_ms).0, export("--since", last_ms).0], [3, 3], "copies={copies:?}");
-    }
-    replace_disks(&cluster, &[copies[4].1]).await;
-    let bound_ms = (last_ms + 1).min(copies[0].0 + 900);
-    assert_eq!([export("--until", bound_ms).0, export("--since", bound_ms).0], [3, 3], "copies={copies:?}");
-    assert_eq!([export("--until", last_ms + 1).1, export("--since", last_ms + 1).1], [1, 0]);
-    wait_until(async || export("--until", last_ms + 1_001) == (0, 1)).await;
-    wait_until(async || export("--since", copies[0].0 - 1_001) == (0, 1)).await;
-    let token = cluster.get(0, "/v1/outcomes").await.1["outcomes"][0]["token"].clone();
-    wait_until(async || cluster.run_command(&["outcomes", "--token", token.as_str().unwrap()]).0 == 0).await;
-
-    let (_, closed_pipe) = std::io::pipe().unwrap();
-    let (exit_code, text) = cluster.run_command_into(&["outcomes"], closed_pipe);
-    assert!(exit_code == 3 && text.contains("closed the pipe"), "{text}");
-}
-
-/// A drop needs a full segment, so the refusal is still copied here. The replaced disks cannot know that.
-#[tokio::test]
-async fn replaced_disks_do_not_prove_that_no_expired_refusal_was_dropped() {
-    const RETENTION_SLOTS: u64 = 140;
-    let cluster =
-        TestCluster::start_with(|options| options.settings.slot_bound_retention_slots = Some(RETENTION_SLOTS)).await;
-    let get_status = async || cluster.get(0, "/v1/status").await.1;
-    wait_until(async || get_status().await["retained_since_ms"].is_u64()).await;
-    // The refusal is recorded long after its slot, so it leaves the retention long before its time does.
-    let status = get_status().await;
-    let (slot, since_ms) = (status["pin_slot"].as_u64().unwrap() - RETENTION_SLOTS + 15, status["time_ms"].to_string());
-    let target = format!("/v1/settlements/@{slot}:late?wait_ms=30000");
-    assert_eq!(cluster.post(0, &target).await.1["status"], "refused");
-    wait_until(async || get_status().await["followed_slot"].as_u64().unwrap() > slot + RETENTION_SLOTS + 1).await;
-    replace_disks(&cluster, &[0, 1, 2]).await;
-    let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
-    cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
-    let (exit_code, text) = cluster.run_command(&["outcomes", "--since", &since_ms]);
-    assert!(exit_code == 3 && text.contains("the retention may have dropped"), "{text}");
-}
-
 #[tokio::test]
 async fn stalled_disk_delays_an_export_only_for_a_timeout() {
     let cluster = TestCluster::start_with(|options| options.load_shim = true).await;
@@ -215,46 +145,4 @@ async fn stalled_disk_delays_an_export_only_for_a_timeout() {
     wait_until(async || cluster.get(3, "/v1/status").await.1["outcome_count"] == 1).await;
     let (exit_code, text) = cluster.run_command(&["outcomes"]);
     assert_eq!((exit_code, text.matches("\"signature\"").count()), (0, 1), "{text}");
-}
-
-#[tokio::test]
-async fn token_that_no_stream_lists_is_uncertain_without_a_quorum_of_original_copies() {
-    let cluster = TestCluster::start().await;
-    assert_eq!(cluster.submit(0, &create_intent("first", 1)).await["status"], "submitted");
-    let token = cluster.get(0, "/v1/outcomes").await.1["outcomes"][0]["token"].clone();
-    let grant = TokenGrant { name: "other".into(), scopes: TokenGrant::get_default_scopes(), max_requests_per_s: 1 };
-    cluster.open_directory().add_token(&grant).unwrap();
-    let other_token = &Value::from(grant.name);
-    let export = |token: &Value| {
-        let (exit_code, text) = cluster.run_command(&["outcomes", "--token", token.as_str().unwrap()]);
-        (exit_code, text.matches("\"signature\"").count())
-    };
-    replace_disks(&cluster, &[0]).await;
-    wait_until(async || [&token, other_token].map(export) == [(0, 1), (0, 0)]).await;
-    let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
-    cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
-    assert_eq!([&token, other_token].map(export), [(3, 1), (3, 0)]);
-}
-
-/// The export waits in a write to a full pipe meanwhile. Later look-ups would count the new copies as originals.
-#[tokio::test]
-async fn disk_that_is_replaced_during_an_export_is_a_gap() {
-    let cluster = TestCluster::start().await;
-    // The rows must exceed the pipe's 64 KiB and the export's buffer of 8 KiB.
-    for chunk_index in 0..10 {
-        let submit_late_intent = async |index| {
-            let intent = create_intent(&format!("late/{chunk_index}/{index}"), 1);
-            cluster.submit(0, &Intent { triggered_at_ms: Some(1_700_000_000_000), ..intent }).await
-        };
-        futures::future::join_all((0..50).map(submit_late_intent)).await;
-    }
-    let token = cluster.get(0, "/v1/outcomes").await.1["outcomes"][0]["token"].as_str().unwrap().to_owned();
-    let (mut reader, writer) = std::io::pipe().unwrap();
-    let export = cluster.spawn_command(&["outcomes", "--token", &token], writer);
-    reader.read_exact(&mut [0]).unwrap();
-    replace_disks(&cluster, &[1]).await;
-    std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
-    let output = export.wait_with_output().unwrap();
-    let text = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.code() == Some(3) && text.contains("from its peers during the export"), "{text}");
 }

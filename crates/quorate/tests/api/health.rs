@@ -221,7 +221,9 @@ async fn theft_in_a_skipped_block_raises_its_alarm_after_the_recovery() {
     assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
 
     let source = tempfile::tempdir().unwrap();
-    DataDirectory::open(source.path(), [1; 16], 0).unwrap().write_skipped_blocks(&ranges).unwrap();
+    quorate_storage::SKIPPED_BLOCKS_FILE
+        .write(&DataDirectory::open(source.path(), [1; 16], 0).unwrap(), &ranges.to_vec())
+        .unwrap();
     let path = cluster.cluster.get_executor_config(0).data_dir.join("skipped-blocks");
     let fault_id = cluster.apply_fault(FaultKind::Kill, "us-east-1");
     let first_size = fs::copy(source.path().join("skipped-blocks"), &path).unwrap();

@@ -31,7 +31,15 @@ pub struct ExpectedTransactions {
 
 /// Returns a request whose fields other than the arguments do not change the bytes.
 pub(crate) fn create_request(key: IntentKey, pinned_slot: Slot, body: Bytes) -> Request {
-    Request { key, pinned_slot, deadline_ms: 0, flags: RequestFlags::default(), token: None, body }
+    Request {
+        key,
+        pinned_slot,
+        deadline_ms: 0,
+        flags: RequestFlags::default(),
+        token: None,
+        body,
+        metadata: Default::default(),
+    }
 }
 
 impl ExpectedTransactions {

@@ -97,6 +97,7 @@ impl Scenario {
             flags: RequestFlags::default(),
             token: None,
             body,
+            metadata: Default::default(),
         };
         self.builder.build(&request, &SlotWindow::from_snapshot(&snapshot)).unwrap()
     }

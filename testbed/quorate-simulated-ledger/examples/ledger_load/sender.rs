@@ -66,7 +66,15 @@ impl Load {
         let account_index = (self.market.get_account_count() as f64).powf(rng.random()) as usize - 1;
         let action = self.market.generate_action(kind, account_index, pinned_slot);
         let (body, flags) = (encode_body(&action, &TransactionOptions::default())?, RequestFlags::default());
-        let request = Request { key: IntentKey(rng.random()), pinned_slot, deadline_ms: 0, flags, token: None, body };
+        let request = Request {
+            key: IntentKey(rng.random()),
+            pinned_slot,
+            deadline_ms: 0,
+            flags,
+            token: None,
+            body,
+            metadata: Default::default(),
+        };
         Ok(self.builder.build(&request, window)?.bytes)
     }
 

@@ -133,7 +133,15 @@ fn version_0_transaction_is_rendered_with_its_loaded_addresses() {
     let action =
         Action::Instructions { instructions: vec![instruction], lookup_tables: vec![get_lookup_table_address()] };
     let (body, flags) = (encode_body(&action, &options).unwrap(), RequestFlags::default());
-    let request = Request { key: create_key(0), pinned_slot: INITIAL_SLOT, deadline_ms: 0, flags, token: None, body };
+    let request = Request {
+        key: create_key(0),
+        pinned_slot: INITIAL_SLOT,
+        deadline_ms: 0,
+        flags,
+        token: None,
+        body,
+        metadata: Default::default(),
+    };
     let bytes = builder.build(&request, &window).unwrap().bytes;
     let fixture = Fixture::start(50);
     let (slot, signature) = (fixture.land_transaction(&bytes), format_signature(&bytes));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use quorate_types::{IntentKey, Outcome, OutcomeStatus, Slot};
+use quorate_types::{IntentKey, Outcome, Slot};
 use quorate_wire::{Damaged, LogRecord, PersistentState};
 use rand::Rng;
 
@@ -110,12 +110,12 @@ pub(crate) fn hash_key(key: IntentKey) -> u64 {
 impl Store {
     /// Returns the outcome even if its record is damaged.
     pub fn find_outcome(&self, key: IntentKey) -> Option<Outcome> {
-        self.indexes.get(&key).map(|&index| self.outcomes[index])
+        self.indexes.get(&key).map(|&index| self.outcomes[index].clone())
     }
 
     pub fn read_outcome(&mut self, key: IntentKey) -> Result<Option<Outcome>, Damaged> {
         let Some(&index) = self.indexes.get(&key) else { return Ok(None) };
-        self.verify_records(index..index + 1).map(|()| Some(self.outcomes[index]))
+        self.verify_records(index..index + 1).map(|()| Some(self.outcomes[index].clone()))
     }
 
     pub fn read_by_hash(&mut self, hash: u64) -> Result<Vec<Outcome>, Damaged> {
@@ -153,7 +153,7 @@ impl Store {
         for index in Vec::from_iter(self.damaged.keys().copied()) {
             let key = self.outcomes[index].key;
             if let Some(outcome) = outcomes.iter().find(|outcome| outcome.key == key) {
-                self.outcomes[index] = *outcome;
+                self.outcomes[index] = outcome.clone();
                 self.damaged.remove(&index);
             } else if dropped_hashes.contains(&hash_key(key)) {
                 self.indexes.remove(&key);
@@ -164,9 +164,7 @@ impl Store {
 
     pub fn complete_outcome(&mut self, copy: &Outcome) {
         if let Some(&index) = self.indexes.get(&copy.key).filter(|index| !self.damaged.contains_key(index)) {
-            let time_ms = self.outcomes[index].details.time_ms;
-            self.outcomes[index] = *copy;
-            self.outcomes[index].details.time_ms = time_ms;
+            self.outcomes[index].merge(copy);
         }
     }
 
@@ -176,10 +174,10 @@ impl Store {
             return false;
         }
         self.indexes.insert(outcome.key, self.outcomes.len());
-        self.outcomes.push(outcome);
-        if let OutcomeStatus::Submitted { slot, .. } = outcome.status {
-            self.highest_slot = self.highest_slot.max(slot);
+        if outcome.get_signature().is_some() {
+            self.highest_slot = self.highest_slot.max(outcome.slot);
         }
+        self.outcomes.push(outcome);
         true
     }
 
@@ -189,7 +187,7 @@ impl Store {
         sequences
             .filter(is_kept)
             .filter(|index| !self.damaged.contains_key(index))
-            .map(|index| self.outcomes[index])
+            .map(|index| self.outcomes[index].clone())
             .collect()
     }
 

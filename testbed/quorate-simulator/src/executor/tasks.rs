@@ -137,7 +137,8 @@ impl Process {
         self.ledger_link.subscribe_blocks(environment, followed_slot, sender);
         self.spawn(async move |node| {
             let (mut blocks, mut skipped_slot) = (blocks.peekable(), 0);
-            while let Some((slot, entries)) = blocks.next().await {
+            while let Some((block, entries)) = blocks.next().await {
+                let slot = block.slot;
                 let Some(entries) = entries else {
                     let connect = async |peer| connect_to_peer(&node, peer).await;
                     skipped_slot =
@@ -156,7 +157,7 @@ impl Process {
                         node.get_driver().push_output(Output::Unwatched(entry.key));
                     }
                 };
-                node.scan_block(slot, Vec::into_iter(entries).inspect(note_unwatched)).await;
+                node.scan_block(block, Vec::into_iter(entries).inspect(note_unwatched)).await;
             }
         });
     }

@@ -331,7 +331,7 @@ fn settlement_keeps_its_token_and_its_reason_through_restarts() {
     finish_run(&mut world);
     world.run_for(SECOND);
     let outcomes =
-        ALL.map(|index| world.list_outcomes(index)[0]).map(|outcome| (outcome.status, outcome.details.token));
+        ALL.map(|index| world.list_outcomes(index).remove(0)).map(|outcome| (outcome.status, outcome.details.token));
     assert_eq!(outcomes, [(OutcomeStatus::Refused { reason: RefusalReason::NotStarted }, Some(get_token())); 5]);
 }
 

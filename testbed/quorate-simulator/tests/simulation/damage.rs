@@ -219,11 +219,11 @@ fn find_detailed_stores(world: &World) -> ExecutorSet {
 #[test]
 fn replacing_every_voter_keeps_the_details_of_a_landing() {
     let mut world = land_intent_without_nearest_peers();
-    let expected = world.list_outcomes(C)[0];
+    let expected = world.list_outcomes(C).remove(0);
     for index in [C, D, E] {
         restart_executor(&mut world, index, FaultKind::Wipe);
         await_activation(&mut world, index);
-        let copy = world.list_outcomes(index)[0];
+        let copy = world.list_outcomes(index).remove(0);
         assert_eq!((copy.action_hash, copy.details.token), (expected.action_hash, expected.details.token));
     }
     finish_run(&mut world);

@@ -1,7 +1,7 @@
 //! Failures that operators of similar systems have reported.
 
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Scenario, Settings, Trigger};
-use quorate_types::{Answer, ExecutorSet, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, RequestFlags};
 use quorate_voting::Event;
 use rayon::prelude::*;
 
@@ -84,8 +84,8 @@ fn submission_that_lands_in_its_last_slot_is_never_refused() {
 
         let expiry_slot = get_intent(&world).calls[0].request.pinned_slot + lifetime_slots;
         for call in calls {
-            let status = await_outcome(&mut world, call).status;
-            assert!(matches!(status, OutcomeStatus::Submitted { slot, .. } if slot == expiry_slot), "{status:?}");
+            let Outcome { status, slot, .. } = await_outcome(&mut world, call);
+            assert!(matches!(status, OutcomeStatus::Submitted { .. }) && slot == expiry_slot, "{status:?}");
         }
         finish_run(&mut world);
     }
@@ -173,7 +173,7 @@ fn isolated_executor_answers_pending_also_for_a_slot_bound_id() {
     let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
     let slot_bound = world.fire_trigger(&Trigger { intent_number: 1, flags, ..create_trigger(A) });
     world.run_for(10 * SECOND);
-    assert_eq!([plain, slot_bound].map(|call| world.get_result(call)), [None; 2]);
+    assert_eq!([plain, slot_bound].map(|call| world.get_result(call)), [None, None]);
     finish_run(&mut world);
     assert!(await_outcome(&mut world, slot_bound).get_signature().is_none());
 }

@@ -24,7 +24,7 @@ fn expect_pending_until_healed(mut world: World) {
     });
     world.run_for(10 * SECOND);
     assert_eq!(get_intent(&world).overlooked_by, to_set(&[E]));
-    assert_eq!(calls.map(|call| world.get_result(call)), [None; 2]);
+    assert_eq!(calls.map(|call| world.get_result(call)), [None, None]);
     finish_run(&mut world);
     assert_eq!(calls.map(|call| await_outcome(&mut world, call).status), [status; 2]);
 }

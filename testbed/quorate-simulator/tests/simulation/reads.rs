@@ -19,7 +19,9 @@ const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
 fn create_landing(action_hash: Option<ActionHash>) -> Outcome {
     Outcome {
         key: get_key(),
-        status: OutcomeStatus::Submitted { signature: Signature([1; 64]), slot: 1 },
+        status: OutcomeStatus::Submitted { signature: Signature([1; 64]) },
+        slot: 1,
+        is_migrated: false,
         pinned_slot: None,
         action_hash,
         voters: action_hash.map_or(ExecutorSet::EMPTY, |_| to_set(&[B, C, D])),
@@ -54,8 +56,10 @@ fn list_answers<Q>(shard: &Shard<u64, Q>) -> Vec<(u64, Answer)> {
 #[test]
 fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged_it() {
     let (outcome, pending) = (create_landing(Some(ActionHash(1))), Answer::Pending(PendingReason::InProgress));
-    for (is_acknowledged, expected) in [(true, Answer::Final { outcome, is_conflict: false }), (false, pending)] {
-        let mut shard = create_shard(Some(outcome));
+    for (is_acknowledged, expected) in
+        [(true, Answer::Final { outcome: outcome.clone(), is_conflict: false }), (false, pending.clone())]
+    {
+        let mut shard = create_shard(Some(outcome.clone()));
         shard.handle_client_query(get_key(), None, 0, 0);
         shard.advance_state();
         if is_acknowledged {
@@ -66,14 +70,14 @@ fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged
         assert!(!shard.has_intent(get_key()));
         shard.handle_client_query(get_key(), None, 1, 0);
         shard.advance_state();
-        assert_eq!(list_answers(&shard), [(0, pending), (1, expected)]);
+        assert_eq!(list_answers(&shard), [(0, pending.clone()), (1, expected)]);
     }
 }
 
 #[test]
 fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
     let (bare, complete) = (create_landing(None), create_landing(Some(ActionHash(1))));
-    let mut shard = create_shard(Some(bare));
+    let mut shard = create_shard(Some(bare.clone()));
     for waiter in 0..4 {
         shard.handle_client_query(get_key(), None, waiter, 0);
         shard.advance_state();
@@ -82,7 +86,7 @@ fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
             2 => {
                 let is_asked = |(_, message, _): &(_, Message, _)| matches!(message, Message::Outcome { .. });
                 assert!(shard.effects.messages.iter().any(is_asked));
-                let outcome = Box::new(complete);
+                let outcome = Box::new(complete.clone());
                 shard.handle_message(B, Message::Outcome { outcome, is_synced: true, is_ingress: false });
             }
             _ => {}
@@ -92,8 +96,8 @@ fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
         shard.advance_state();
         assert!(!shard.has_intent(get_key()));
     }
-    let expected = [bare, bare, complete].map(|outcome| Answer::Final { outcome, is_conflict: false });
-    assert_eq!(list_answers(&shard)[1..].iter().map(|answer| answer.1).collect::<Vec<_>>(), expected);
+    let expected = [bare.clone(), bare, complete.clone()].map(|outcome| Answer::Final { outcome, is_conflict: false });
+    assert_eq!(list_answers(&shard)[1..].iter().map(|answer| answer.1.clone()).collect::<Vec<_>>(), expected);
 }
 
 #[test]
@@ -122,9 +126,10 @@ fn landing_without_an_action_is_answered_once_a_peer_names_it_although_all_have_
     assert_eq!(list_answers(&shard), []);
     assert!(matches!(shard.effects.messages[..], [(_, Message::Outcome { is_ingress: true, .. }, _)]));
     let outcome = create_landing(Some(ActionHash(1)));
-    shard.handle_message(B, Message::Outcome { outcome: Box::new(outcome), is_synced: true, is_ingress: false });
+    shard
+        .handle_message(B, Message::Outcome { outcome: Box::new(outcome.clone()), is_synced: true, is_ingress: false });
     shard.advance_state();
-    assert_eq!(list_answers(&shard), [(0, Answer::Final { outcome, is_conflict: false })]);
+    assert_eq!(list_answers(&shard), [(0, Answer::Final { outcome: outcome.clone(), is_conflict: false })]);
 }
 
 #[test]
@@ -261,12 +266,23 @@ fn ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin() {
 fn known_issue_equal_action_conflicts_with_an_old_outcome_at_another_price() {
     let create_request = |price: u8| {
         let (pinned_slot, deadline_ms, flags, token) = Default::default();
-        Request { key: get_key(), pinned_slot, deadline_ms, flags, token, body: vec![0, price].into() }
+        Request {
+            key: get_key(),
+            pinned_slot,
+            deadline_ms,
+            flags,
+            token,
+            body: vec![0, price].into(),
+            metadata: Default::default(),
+        }
     };
     let mut outcome = create_landing(Some(create_request(1).compute_hashes().1));
     outcome.details.time_ms = std::num::NonZeroU64::new(1);
-    let node =
-        StubNode { lookup: Some(Lookup::Found(outcome)), action_hash: Some(ActionHash(1)), ..StubNode::default() };
+    let node = StubNode {
+        lookup: Some(Lookup::Found(outcome.clone())),
+        action_hash: Some(ActionHash(1)),
+        ..StubNode::default()
+    };
     let mut shard = Shard::new(Arc::new(create_settings().create_cluster(A)), Arc::new(node));
     shard.activate();
     shard.handle_client_request(create_request(2), 0, SECOND);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use futures::executor::block_on;
 use quorate_ledger::OwnPrice;
 use quorate_recovery::CatchUpStream;
+use quorate_storage::OWN_PRICES_FILE;
 use quorate_types::ExecutorIndex;
 use quorate_wire::CatchUpFrame;
 
@@ -44,14 +45,14 @@ impl Tasks {
     pub(super) fn store_own_prices(&self) -> ! {
         let driver = self.node.get_driver();
         let (connection, directory) = (self.get_solana(), &driver.disk.directory);
-        let mut stored = directory.read_own_prices().unwrap_or_default();
+        let mut stored = OWN_PRICES_FILE.read(directory).unwrap_or_default();
         connection.add_own_prices(&Vec::from_iter(stored.iter().map(|&price| OwnPrice { price, age_ms: 0 })));
         loop {
             std::thread::sleep(STORE_INTERVAL);
             let mut prices = Vec::from_iter(connection.list_own_prices().iter().map(|own| own.price));
             prices.sort_unstable();
             if prices != stored {
-                if let Err(error) = directory.write_own_prices(&prices) {
+                if let Err(error) = OWN_PRICES_FILE.write(directory, &prices) {
                     tracing::warn!(%error, "cannot store the cluster's recent prices");
                 }
                 stored = prices;

@@ -9,7 +9,7 @@ mod queue_model;
 
 use quorate_rules::{Certificate, CertifiedTransaction, SendWindow};
 use quorate_types::{ExecutorIndex, ExecutorSet};
-use quorate_wire::{Delivery, Message, TimeTag};
+use quorate_wire::{Delivery, Message};
 
 use self::ledger_link::TransmissionKind;
 pub use self::ledger_link::{FIRST_MARGIN_US, LedgerLink};
@@ -43,8 +43,6 @@ pub struct Submission {
     first_turn: Option<Turn>,
     /// This executor's newest copy, or else the first that a peer has announced.
     known_copy: Option<KnownCopy>,
-    /// The earliest time in a notice, this executor's own included.
-    first_send_time: Option<TimeTag>,
     send_count: u64,
     /// A copy was due, but was not predicted to arrive in time.
     was_held: bool,
@@ -55,13 +53,8 @@ impl Submission {
         self.send_count > 0
     }
 
-    pub fn handle_notice(&mut self, now_us: u64, sender: ExecutorIndex, time: TimeTag) {
+    pub fn handle_notice(&mut self, now_us: u64, sender: ExecutorIndex) {
         self.known_copy.get_or_insert(KnownCopy { sender, time_us: now_us });
-        self.first_send_time = Some(self.first_send_time.map_or(time, |known| known.choose_earlier(time)));
-    }
-
-    pub fn get_first_send_time(&self) -> Option<TimeTag> {
-        self.first_send_time
     }
 
     /// Sends the certified bytes of `candidate` if a copy is due. The peers in `mismatched` do not have those bytes.
@@ -130,8 +123,7 @@ impl Submission {
             context.shared.ledger_link.record_send(context.now_us, context.header.key);
         }
         if is_first {
-            let time = *self.first_send_time.insert(TimeTag::from_time_ms(context.get_cluster_time_us() / 1000));
-            context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix(), time });
+            context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix() });
         }
         context.header.timers.set(Timer::Send, self.compute_overdue_us(context, own_copy));
     }

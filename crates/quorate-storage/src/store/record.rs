@@ -1,0 +1,163 @@
+//! The stored form of one outcome: a *record* of 128 bytes, and the *request data* of variable length that it points to.
+//!
+//! A record is, little-endian: key (16 bytes), signature (64), slot (6), time (6), refusal reason (1; zero if submitted),
+//! flags (1), voters (1), fee payer (4), fee (5), one plus the Solana slot's lead over the slot (4), the execution error
+//! (6), the request data's offset in the file (4), length (2) and CRC-32 (4), and a CRC-32 that starts from the sequence
+//! number. Zero stands for an empty field. A fee or a lead that does not fit is stored as empty.
+//!
+//! The request data is the Postcard encoding of the pinned slot, the action hash, the token, the metadata and the charge.
+
+use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use quorate_types::{
+    Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails, OutcomeStatus,
+    RefusalReason, Signature,
+};
+
+use crate::control::{verify_checksum, write_checksum};
+use crate::error::DecodeError;
+
+/// It divides the size of a sector, so the overwrite of an aligned record is atomic.
+pub const RECORD_BYTES: usize = 128;
+/// The part of a record that does not depend on its position.
+pub(super) const FIELD_BYTES: usize = 114;
+const SLOT_BYTES: usize = 6;
+const TIME_BYTES: usize = 6;
+/// Holds 1,099 SOL.
+const FEE_BYTES: usize = 5;
+const SLOT_BOUND_FLAG: u8 = 1;
+const MIGRATED_FLAG: u8 = 2;
+
+pub(super) type Fields = [u8; FIELD_BYTES];
+
+pub(super) fn encode_fields(outcome: &Outcome) -> Fields {
+    let (signature, reason_number) = match outcome.status {
+        OutcomeStatus::Submitted { signature } => (signature.0, 0),
+        OutcomeStatus::Refused { reason } => ([0; 64], reason as u8),
+    };
+    let flags = u8::from(outcome.is_slot_bound) * SLOT_BOUND_FLAG + u8::from(outcome.is_migrated) * MIGRATED_FLAG;
+    let Execution { error, fee_lamports, solana_slot } = outcome.details.execution;
+    let lead = solana_slot.and_then(|solana_slot| solana_slot.checked_sub(outcome.slot)?.checked_add(1));
+    let mut fields = [0; FIELD_BYTES];
+    let mut output = &mut fields[..];
+    output.put_slice(&outcome.key.0);
+    output.put_slice(&signature);
+    output.put_uint_le(outcome.slot, SLOT_BYTES);
+    output.put_uint_le(outcome.get_block_time().time_ms, TIME_BYTES);
+    output.put_slice(&[reason_number, flags, outcome.voters.0]);
+    output.put_u32_le(outcome.details.fee_payer.map_or(0, |id| id.0.get()));
+    output.put_uint_le(fee_lamports.filter(|fee| fee >> (8 * FEE_BYTES) == 0).unwrap_or(0), FEE_BYTES);
+    output.put_u32_le(lead.and_then(|lead| lead.try_into().ok()).unwrap_or(0));
+    output.put_slice(&error.map_or([0; 6], ExecutionError::to_bytes));
+    fields
+}
+
+/// Appends the request data of `outcome` to `output`.
+pub(super) fn encode_request_data(outcome: &Outcome, output: &mut Vec<u8>) {
+    let OutcomeDetails { token, metadata, charge, .. } = &outcome.details;
+    let value = (outcome.pinned_slot, outcome.action_hash, token, metadata, charge);
+    postcard::to_io(&value, output).expect("a vector takes any value");
+}
+
+pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Outcome, DecodeError> {
+    let (pinned_slot, action_hash, token, metadata, charge) = postcard::from_bytes(request_data)
+        .map_err(|_| DecodeError::OutOfRange { field: "request data", value: request_data.len() as u64 })?;
+    let (mut input, mut key, mut signature, mut error) = (&fields[..], IntentKey([0; 16]), Signature([0; 64]), [0; 6]);
+    input.copy_to_slice(&mut key.0);
+    input.copy_to_slice(&mut signature.0);
+    let (slot, time_ms) = (input.get_uint_le(SLOT_BYTES), NonZeroU64::new(input.get_uint_le(TIME_BYTES)));
+    let (reason_number, flags, voters) = (input.get_u8(), input.get_u8(), ExecutorSet(input.get_u8()));
+    let fee_payer = NonZeroU32::new(input.get_u32_le()).map(FeePayerId);
+    let (fee_lamports, lead) = (input.get_uint_le(FEE_BYTES), input.get_u32_le());
+    input.copy_to_slice(&mut error);
+    let status = match (reason_number, RefusalReason::from_number(reason_number)) {
+        (0, _) => OutcomeStatus::Submitted { signature },
+        (_, Some(reason)) => OutcomeStatus::Refused { reason },
+        (_, None) => return Err(DecodeError::OutOfRange { field: "refusal reason", value: reason_number.into() }),
+    };
+    let execution = Execution {
+        error: ExecutionError::from_bytes(error),
+        fee_lamports: (fee_lamports != 0).then_some(fee_lamports),
+        solana_slot: lead.checked_sub(1).map(|lead| slot + u64::from(lead)),
+    };
+    Ok(Outcome {
+        key,
+        status,
+        slot,
+        pinned_slot,
+        action_hash,
+        voters,
+        is_slot_bound: flags & SLOT_BOUND_FLAG != 0,
+        is_migrated: flags & MIGRATED_FLAG != 0,
+        details: OutcomeDetails { time_ms, token, metadata, fee_payer, execution, charge },
+    })
+}
+
+/// Encodes consecutive records, and the request data that goes to the file from `data_offset` on.
+#[derive(Default)]
+pub struct RecordEncoder {
+    pub records: Vec<u8>,
+    pub request_data: Vec<u8>,
+    pub data_offset: u64,
+}
+
+impl RecordEncoder {
+    pub fn add_outcome(&mut self, sequence: u64, outcome: &Outcome) {
+        let start = self.request_data.len();
+        encode_request_data(outcome, &mut self.request_data);
+        self.add_record(sequence, &encode_fields(outcome), start);
+    }
+
+    pub(super) fn add_encoded_outcome(&mut self, sequence: u64, fields: &Fields, request_data: &[u8]) {
+        let start = self.request_data.len();
+        self.request_data.extend_from_slice(request_data);
+        self.add_record(sequence, fields, start);
+    }
+
+    /// Discards what has been written, and continues after its request data.
+    pub(super) fn clear_written_data(&mut self) {
+        self.data_offset += self.request_data.len() as u64;
+        self.records.clear();
+        self.request_data.clear();
+    }
+
+    fn add_record(&mut self, sequence: u64, fields: &Fields, data_start: usize) {
+        let (mut record, request_data) = ([0; RECORD_BYTES], &self.request_data[data_start..]);
+        let mut output = &mut record[..];
+        output.put_slice(fields);
+        output.put_u32_le((self.data_offset + data_start as u64).try_into().expect("a segment is under 4 GiB"));
+        output.put_u16_le(request_data.len().try_into().expect("the request data of an outcome is under 64 KiB"));
+        output.put_u32_le(crc32fast::hash(request_data));
+        write_checksum(&mut record, sequence);
+        self.records.extend_from_slice(&record);
+    }
+}
+
+/// A record whose checksum holds.
+#[derive(Clone)]
+pub struct VerifiedRecord<'a> {
+    fields: &'a Fields,
+    /// The position of the request data in the file.
+    pub data_range: Range<usize>,
+    data_checksum: u32,
+}
+
+impl<'a> VerifiedRecord<'a> {
+    pub fn decode(record: &'a [u8], sequence: u64) -> Result<Self, DecodeError> {
+        let content = verify_checksum(record.get(..RECORD_BYTES).ok_or(DecodeError::Truncated)?, sequence)?;
+        let (fields, mut input) = content.split_first_chunk().expect("a record starts with the fields");
+        let (offset, length) = (input.get_u32_le() as usize, usize::from(input.get_u16_le()));
+        Ok(Self { fields, data_range: offset..offset + length, data_checksum: input.get_u32_le() })
+    }
+
+    /// `bytes` is the content of the file from `offset` on.
+    pub fn to_outcome(&self, bytes: &[u8], offset: usize) -> Result<Outcome, DecodeError> {
+        let start = self.data_range.start.checked_sub(offset).ok_or(DecodeError::Truncated)?;
+        let request_data = bytes.get(start..start + self.data_range.len()).ok_or(DecodeError::Truncated)?;
+        let checksum = crc32fast::hash(request_data);
+        DecodeError::check_equal("request data checksum", self.data_checksum.into(), checksum.into())?;
+        decode_outcome(self.fields, request_data)
+    }
+}
