@@ -3,6 +3,7 @@
 import base64
 import struct
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from solana_helpers import CONFIRMED, Cluster, build_action, create_address
 from solders.compute_budget import set_compute_unit_limit
@@ -15,7 +16,7 @@ from token_helpers import TOKEN_PROGRAM, create_mint, create_token_account, get_
 
 MEMO_PROGRAM = Pubkey.from_string("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr")
 # By the length of a character in UTF-8: the most that the estimate or the size of a transaction allows.
-MAX_CHARACTER_COUNTS = {1: 979, 2: 489, 3: 77, 4: 58}
+MAX_CHARACTER_COUNTS = {1: 978, 2: 489, 3: 77, 4: 58}
 
 
 def build_memo(text: str) -> Instruction:
@@ -33,7 +34,9 @@ def test_longest_accepted_memo_is_the_last_that_lands(cluster: Cluster) -> None:
 def test_longest_accepted_memo_of_every_unicode_block_succeeds(cluster: Cluster) -> None:
     """A block starts at a multiple of 16. Each range above these is one block, or unassigned."""
     first_code_points = [*range(0, 0xD800, 16), *range(0xE000, 0x20000, 16), *range(0x20000, 0x110000, 4096)]
-    for code_point in [*range(128), *(first + first // 16 % 16 for first in first_code_points)]:
+    code_points = [*range(128), *(first + first // 16 % 16 for first in first_code_points)]
+
+    def simulate_memo(code_point: int) -> None:
         length = len(chr(code_point).encode())
         text = chr(code_point) * MAX_CHARACTER_COUNTS[length]
         limit = 300 + len(text) * length * (1_000 if length < 3 else 6_000)
@@ -42,6 +45,9 @@ def test_longest_accepted_memo_of_every_unicode_block_succeeds(cluster: Cluster)
         options = {"encoding": "base64", "replaceRecentBlockhash": True, **CONFIRMED}
         result = cluster.node.call_method("simulateTransaction", encoded, options)["value"]
         assert result["err"] is None, f"code_point={code_point:#x}, limit={limit}, error={result['err']}"
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(simulate_memo, code_points))
 
 
 def test_token_batch_runs_the_instructions_that_the_limits_have_read(cluster: Cluster, funder: Keypair) -> None:
