@@ -46,6 +46,8 @@ define_refusal_reasons! {
     StrategyPanicked = 30, "strategy_panicked", "A custom strategy panicked on the request.";
     PeriodLimitExceeded = 31, "period_limit_exceeded", "The transaction would exceed a cap on the fees or transfers of the current period.";
     SignerNotAllowed = 32, "signer_not_allowed", "The transaction needs a signature of an authority that the limits do not allow.";
+    ActionNotAllowed = 33, "action_not_allowed", "The action's kind or custom strategy is not in `allowed_actions`.";
+    RecipientNotAllowed = 34, "recipient_not_allowed", "The transaction pays an address that is neither the cluster's own nor in `allowed_recipients`.";
     NotStarted = 40, "not_started", "The id was settled before any trigger for it had arrived.";
     FeePayerPending = 50, "fee_payer_pending", "An executor has not confirmed that it watches the fee payer, because it is unreachable.";
 }

@@ -35,6 +35,8 @@ impl ValidationError {
             RefusalReason::TransactionTooLarge => ErrorClass::TooLarge,
             RefusalReason::ProgramNotAllowed
             | RefusalReason::SignerNotAllowed
+            | RefusalReason::ActionNotAllowed
+            | RefusalReason::RecipientNotAllowed
             | RefusalReason::FeeLimitExceeded
             | RefusalReason::TransferLimitExceeded => ErrorClass::Forbidden,
             _ => ErrorClass::Invalid,

@@ -13,7 +13,7 @@ use crate::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_PROGRAM, T
 use crate::wire::Reader;
 
 /// The mints of wrapped SOL, in the order of [`TOKEN_PROGRAMS`].
-const NATIVE_MINTS: [Address; 2] = [
+pub(super) const NATIVE_MINTS: [Address; 2] = [
     Address::from_str_const("So11111111111111111111111111111111111111112"),
     Address::from_str_const("9pan9bMn5HatX4EJdBwg9VgCa7Uz5HL8N1m5D3NdXejP"),
 ];
@@ -29,7 +29,7 @@ const MAX_ASSOCIATED_ACCOUNT_BYTES: u64 = TOKEN_ACCOUNT_BYTES + 1 + 5 * 4 + 8 + 
 const MAX_TOKEN_2022_ACCOUNT_BYTES: u64 = MAX_ASSOCIATED_ACCOUNT_BYTES + 4 * 4 + 295 + 64 + 1 + 1;
 /// The one instruction of the Associated Token Account program that creates no account. It moves tokens only between
 /// two accounts of the signing wallet.
-const RECOVER_NESTED_TAG: u8 = 2;
+pub(super) const RECOVER_NESTED_TAG: u8 = 2;
 /// The first eight bytes, big-endian, of the instructions of the token metadata and token group interfaces.
 const INTERFACE_DISCRIMINATORS: [u64; 9] = [
     0xd2e1_1ea2_58b8_4d8d,
@@ -146,7 +146,7 @@ fn find_token_amount(instruction: &Instruction) -> Option<TokenAmount> {
 
 /// Returns whether the instruction with `data` leaves all lamports and tokens with their owners. It can still hand over
 /// control. Any stranger may harvest withheld fees to their mint, and a confidential deposit stays in its account.
-fn moves_nothing(data: &[u8]) -> bool {
+pub(super) fn moves_nothing(data: &[u8]) -> bool {
     matches!(
         data,
         [0..=2 | 5 | 6 | 10 | 11 | 16..=25 | 28 | 30 | 32..=36 | 39..=41 | 43 | 44, ..]

@@ -134,6 +134,12 @@ impl Limits {
                 &other.allowed_authorities,
                 |own, other| intersect_lists(own, other),
             ),
+            allowed_actions: intersect_options(&self.allowed_actions, &other.allowed_actions, |own, other| {
+                intersect_lists(own, other)
+            }),
+            allowed_recipients: intersect_options(&self.allowed_recipients, &other.allowed_recipients, |own, other| {
+                intersect_lists(own, other)
+            }),
             max_fee_lamports: self.max_fee_lamports.min(other.max_fee_lamports),
             max_transfer_lamports: self.max_transfer_lamports.min(other.max_transfer_lamports),
             period_s: self.period_s,

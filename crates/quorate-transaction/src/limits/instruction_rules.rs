@@ -55,6 +55,16 @@ pub(super) struct LamportMove {
     new_owner: Option<Address>,
 }
 
+impl LamportMove {
+    pub fn get_recipient_index(&self) -> usize {
+        match self.tag {
+            system_tag::TRANSFER_WITH_SEED => 2,
+            system_tag::CREATE_ACCOUNT_ALLOW_PREFUND => 0,
+            _ => 1,
+        }
+    }
+}
+
 /// Like the System program, it ignores bytes after the last field.
 pub(super) fn parse_lamport_move(data: &[u8]) -> Option<LamportMove> {
     use system_tag::*;
@@ -146,7 +156,7 @@ fn find_token_handover(instruction: &Instruction, is_own_key: &dyn Fn(&Address) 
 }
 
 /// Returns the authority, if `instruction` initializes a token account.
-fn find_initial_authority(instruction: &Instruction) -> Option<Address> {
+pub(super) fn find_initial_authority(instruction: &Instruction) -> Option<Address> {
     use token_tag::*;
     match &instruction.data[..] {
         [INITIALIZE_ACCOUNT, ..] => get_account(instruction, 2),

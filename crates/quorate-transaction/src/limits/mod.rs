@@ -3,6 +3,7 @@
 mod amounts;
 mod comparison;
 mod instruction_rules;
+mod recipients;
 mod settings;
 mod token_batch;
 
@@ -15,6 +16,7 @@ use solana_instruction::Instruction;
 
 use self::amounts::{TokenAmount, count_amounts};
 use self::instruction_rules::find_handover;
+use self::recipients::Recipients;
 use self::token_batch::FlatInstructions;
 use crate::programs::COMPUTE_BUDGET_PROGRAM;
 use crate::{ComputeBudget, Rent, SettingsError, ValidationError};
@@ -125,6 +127,14 @@ impl Policy {
         })
     }
 
+    pub fn check_action(&self, name: &str) -> Result<(), ValidationError> {
+        if self.limits.allowed_actions.as_ref().is_some_and(|allowed| !allowed.iter().any(|each| each == name)) {
+            let message = format!("the action is {name:?}, which is not in allowed_actions");
+            return Err(ValidationError::new(RefusalReason::ActionNotAllowed, message));
+        }
+        Ok(())
+    }
+
     pub fn check_authority(&self, address: &Address) -> Result<(), ValidationError> {
         if self.limits.allowed_authorities.as_ref().is_some_and(|allowed| !allowed.contains(address)) {
             let message = format!("the action needs a signature of {address}, which is not in allowed_authorities");
@@ -133,15 +143,16 @@ impl Policy {
         Ok(())
     }
 
-    /// Checks the action's `instructions` and the fee, and returns what the transaction spends. `is_own_key` tells
-    /// whether an address is a configured fee payer or authority.
+    /// Checks the action's `instructions` and the fee, and returns what the transaction spends. `own_keys` are the
+    /// configured fee payers and authorities.
     pub fn check_transaction(
         &self,
         instructions: &[Instruction],
         (budget, signer_count): (&ComputeBudget, usize),
         rent: Rent,
-        is_own_key: &dyn Fn(&Address) -> bool,
+        own_keys: &[Address],
     ) -> Result<Spending, ValidationError> {
+        let is_own_key = &|address: &Address| own_keys.contains(address);
         let Limits { max_fee_lamports, max_transfer_lamports, .. } = self.limits;
         let flat = FlatInstructions::new(instructions).map_err(|index| {
             let message = format!("instructions[{index}] is a Token batch that is malformed or holds a batch");
@@ -153,6 +164,17 @@ impl Policy {
                     format!("{}.program_id is {}: {cause}", flat.describe_index(index), instruction.program_id);
                 ValidationError::new(RefusalReason::ProgramNotAllowed, message)
             })?;
+        }
+        if let Some(allowed) = &self.limits.allowed_recipients {
+            let recipients = Recipients { allowed, own_keys, instructions: &flat.instructions };
+            for index in 0..flat.instructions.len() {
+                recipients.check_instruction(index).map_err(|cause| {
+                    ValidationError::new(
+                        RefusalReason::RecipientNotAllowed,
+                        format!("{} {cause}", flat.describe_index(index)),
+                    )
+                })?;
+            }
         }
         let (mut transfer_lamports, mut mint_amounts) = (0u128, BTreeMap::new());
         for (index, instruction) in flat.instructions.iter().enumerate() {

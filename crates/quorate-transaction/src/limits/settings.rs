@@ -34,6 +34,13 @@ pub struct Limits {
     /// The authority keys that may sign. `None` allows all.
     #[serde_as(as = "Option<Vec<Base58>>")]
     pub allowed_authorities: Option<Vec<Address>>,
+    /// The kinds of built-in actions and the names of custom strategies that may run. `None` allows all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allowed_actions: Option<Vec<String>>,
+    /// The addresses, beside the cluster's own, that System and Token instructions may pay. `None` allows all.
+    #[serde_as(as = "Option<Vec<Base58>>")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allowed_recipients: Option<Vec<Address>>,
     /// The maximum of one transaction's signature fees plus priority fee.
     pub max_fee_lamports: u64,
     /// The maximum sum of one transaction's transfers of lamports.
@@ -82,6 +89,8 @@ impl Default for Limits {
         Self {
             allowed_programs: programs.into_iter().chain(SIGNATURE_PROGRAMS).collect(),
             allowed_authorities: None,
+            allowed_actions: None,
+            allowed_recipients: None,
             max_fee_lamports: 1_000_000,
             max_transfer_lamports: 1_000_000_000,
             period_s: DEFAULT_PERIOD_S,

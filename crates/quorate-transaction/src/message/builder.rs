@@ -231,6 +231,8 @@ impl MessageBuilder {
         token: Option<TokenId>,
         is_temporary_signer: TemporarySignerCheck<'a>,
     ) -> Result<ResolvedBody<'a>, ValidationError> {
+        let policy = self.policies.get_policy(token);
+        policy.check_action(body.strategy_name)?;
         let strategy = self.registry.find_strategy(body.strategy_name, body.strategy_version)?;
         reject_reserved_addresses(body.input.addresses)?;
         call_strategy(strategy, || strategy.validate_input(body.input))?
@@ -254,7 +256,7 @@ impl MessageBuilder {
             pinned_max_fee_lamports: body.pins.max_fee_lamports,
             fee_payer: named_fee_payer.unwrap_or_else(|| self.signers.get_default_fee_payer(pinned_slot)),
             compute_unit_limit: cover_frame_cost(compute_unit_limit),
-            policy: self.policies.get_policy(token),
+            policy,
             is_temporary_signer,
         })
     }
@@ -313,7 +315,7 @@ impl MessageBuilder {
         if let Some(price) = resolved.options.compute_unit_price {
             resolved.policy.check_option("compute_unit_price", SET_COMPUTE_UNIT_PRICE_TAG, &price.to_le_bytes())?;
         }
-        resolved.policy.check_transaction(instructions, fee_inputs, rent, &|key| self.signers.is_own_key(key))
+        resolved.policy.check_transaction(instructions, fee_inputs, rent, &self.signers.own_keys)
     }
 }
 

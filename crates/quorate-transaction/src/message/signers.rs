@@ -10,6 +10,8 @@ use crate::{SettingsError, ValidationError};
 pub(super) struct Signers {
     pub fee_payers: Vec<Address>,
     pub authorities: Vec<Address>,
+    /// The fee payers and the authorities.
+    pub own_keys: Vec<Address>,
     /// The first pinned slot and the address of each default fee payer, sorted by slot; never empty.
     default_schedule: Vec<(Slot, Address)>,
 }
@@ -20,7 +22,12 @@ impl Signers {
         if fee_payers.contains(&COMPUTE_BUDGET_PROGRAM) {
             return Err(SettingsError(format!("fee_payers contains {COMPUTE_BUDGET_PROGRAM}, which is a program")));
         }
-        Ok(Self { fee_payers, authorities: Vec::new(), default_schedule: vec![(0, default_payer)] })
+        Ok(Self {
+            own_keys: fee_payers.clone(),
+            fee_payers,
+            authorities: Vec::new(),
+            default_schedule: vec![(0, default_payer)],
+        })
     }
 
     pub fn set_default_schedule(&mut self, mut schedule: Vec<(Slot, Address)>) -> Result<(), SettingsError> {
@@ -43,12 +50,9 @@ impl Signers {
         if let Some(address) = authorities.iter().find(|address| self.fee_payers.contains(address)) {
             return Err(SettingsError(format!("{address} is both a fee payer and an authority")));
         }
+        self.own_keys = [&self.fee_payers[..], &authorities].concat();
         self.authorities = authorities;
         Ok(())
-    }
-
-    pub fn is_own_key(&self, address: &Address) -> bool {
-        self.fee_payers.contains(address) || self.authorities.contains(address)
     }
 
     pub fn get_default_fee_payer(&self, pinned_slot: Slot) -> Address {

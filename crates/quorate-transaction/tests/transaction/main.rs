@@ -2,6 +2,7 @@
 
 mod body;
 mod compiler;
+mod confinement;
 mod control;
 mod determinism;
 mod epoch_record;

@@ -17,12 +17,12 @@ const NATIVE_MINT: Address = Address::from_str_const("So111111111111111111111111
 const MAX_AMOUNT: u64 = 1_000;
 const NO_LAMPORT_LIMIT: u64 = i64::MAX as u64;
 
-fn create_call(program_id: Address, accounts: &[Address], data: &[&[u8]]) -> Instruction {
+pub fn create_call(program_id: Address, accounts: &[Address], data: &[&[u8]]) -> Instruction {
     let accounts = accounts.iter().map(|address| AccountMeta::new(*address, false)).collect();
     Instruction { program_id, accounts, data: data.concat() }
 }
 
-fn create_batch(entries: &[Instruction]) -> Instruction {
+pub fn create_batch(entries: &[Instruction]) -> Instruction {
     let mut batch = create_instruction(entries[0].program_id, &[255]);
     for entry in entries {
         batch.data.extend([entry.accounts.len() as u8, entry.data.len() as u8].iter().chain(&entry.data));
