@@ -122,7 +122,7 @@ impl<D: Driver> Node<D> {
             Err(Rejection::Recovering)
         } else if self.driver.is_quarantined(key) {
             Err(Rejection::Damaged)
-        } else if load.get_unfinished_count() > self.get_max_unfinished_count_per_shard() {
+        } else if load.get_live_count() > self.get_max_unfinished_count_per_shard() {
             Err(Rejection::Overloaded)
         } else {
             Ok(())

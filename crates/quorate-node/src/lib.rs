@@ -47,7 +47,7 @@ use parking_lot::{Mutex, RwLock};
 use quorate_recovery::Replay;
 use quorate_rules::FeePayerLists;
 use quorate_spending::SpendingMeter;
-use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, MAX_PIN_AGE_SLOTS, Outcome, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_PIN_AGE_SLOTS, Outcome, Slot};
 use quorate_wire::{Cluster, InheritedDamage, UnfinishedIntent, View};
 pub use rescan::BlockReadError;
 pub use router::{FrameRouter, Task};
@@ -242,6 +242,12 @@ impl<D: Driver> Node<D> {
 
     pub fn get_unfinished_count(&self) -> u64 {
         self.shard_loads.iter().map(ShardLoad::get_unfinished_count).sum()
+    }
+
+    /// Returns the earliest block that the refusal of an undecided close here can name. Every other refusal before the
+    /// checkpoint is in the store, if the checkpoint was read before this call and the store after it.
+    pub fn find_earliest_close_time(&self) -> Option<BlockTime> {
+        self.shard_loads.iter().filter_map(ShardLoad::find_earliest_close).min()
     }
 
     pub fn get_max_build_delay_us(&self) -> u64 {

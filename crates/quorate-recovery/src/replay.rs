@@ -24,33 +24,24 @@ pub struct Replay {
 pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u64) -> Replay {
     let mut progress = if is_formatted { PersistentState::from_init() } else { PersistentState::default() };
     let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::new());
-    let (mut spending, mut close_tokens) = (LoggedSpending::default(), BTreeMap::new());
+    let mut spending = LoggedSpending::default();
     for record in records {
         spending.apply_record(&record);
         match record {
             // A later record of an intent restates the earlier ones.
-            LogRecord::Intent { terms, record, requests } => {
+            LogRecord::Intent { terms, record, requests, refusal } => {
                 let (max_expiry_slot, mut requests) = (record.get_max_expiry_slot(), requests.into_vec());
                 // Only a vote reserves a charge. A request that exceeded a cap is logged without one.
                 if max_expiry_slot == 0 {
                     requests.iter_mut().for_each(|request| request.charge.clear());
                 }
                 let has_record = !record.ballots.is_empty() || record.close.is_some();
-                let (close, close_token) = (record.close, close_tokens.remove(&terms.key));
+                let close = record.close;
                 unfinished.insert(
                     terms.key,
-                    UnfinishedIntent {
-                        terms,
-                        max_expiry_slot,
-                        requests,
-                        has_record,
-                        close,
-                        close_token,
-                        reserved_s: None,
-                    },
+                    UnfinishedIntent { terms, max_expiry_slot, requests, has_record, close, refusal, reserved_s: None },
                 );
             }
-            LogRecord::CloseToken(key, token) => _ = close_tokens.insert(key, token),
             LogRecord::Outcome(outcome) => {
                 unfinished.remove(&outcome.key);
                 outcomes.push(outcome);

@@ -230,8 +230,12 @@ fn replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted() {
         Record::default().with_ballot(0, Some(Vote { version, excluded: ExecutorSet::EMPTY })),
         Record::default().with_close(RefusalReason::PeriodLimitExceeded),
     ];
-    let [vote, close] =
-        records.map(|record| LogRecord::Intent { terms, record, requests: [create_transfer("small", 9)].into() });
+    let [vote, close] = records.map(|record| LogRecord::Intent {
+        refusal: None,
+        terms,
+        record,
+        requests: [create_transfer("small", 9)].into(),
+    });
     let charge = land_transfer(&create_meter(0), "a", 9).remove(0);
     // A gap may hold the record that has counted the charge of an earlier vote.
     for (gap_index, expected) in [(0, 2), (1, 0)] {

@@ -6,7 +6,8 @@
 //! | A vote names a version only if no other is viable in an earlier round | [`Tally::add_own_ballot`] |
 //! | What a certificate is | [`Tally::find_certificate`] |
 //! | Only certified bytes are sent, and only before the deadline | [`CertifiedTransaction`] |
-//! | When an intent is refused | [`Tally::has_refusal_proof`] |
+//! | When an intent can never land | [`Tally::has_refusal_proof`] |
+//! | When a refusal is final, and its value | [`MemberStates::find_step`], [`RefusalState::accept_proposal`] |
 //! | When an absent outcome proves nothing | [`StoreCoverage::is_outside_retention`] |
 //! | When a client hears an outcome, or that there is none | [`is_answer_durable`], [`is_intent_unknown`] |
 //! | A fee payer is used only while every executor watches it | [`FeePayerTable`] |
@@ -26,6 +27,7 @@ mod incarnation;
 mod ledger_identity;
 mod quorums;
 mod record;
+mod refusal;
 mod send;
 mod start;
 mod tally;
@@ -41,6 +43,10 @@ pub use incarnation::{Incarnation, Incarnations};
 pub use ledger_identity::{ExpectedLedger, GenesisHash, LedgerMismatch};
 pub use quorums::Quorums;
 pub use record::{Close, MAX_ROUND_COUNT, Record, Version, Vote};
+pub use refusal::{
+    MemberState, MemberStates, Proposal, ProverStep, RefusalState, RefusalValue, RefusedRequest, ViewId,
+    find_specific_reason,
+};
 pub use send::{CertifiedTransaction, SendWindow};
 pub use start::{CopyRules, Sources};
 pub use tally::{Certificate, Tally, Viability};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quorate_rules::{IntentKind, LogSequence, StoreCoverage};
+use quorate_rules::{IntentKind, LogSequence, StoreCoverage, ViewId};
 use quorate_spending::SpendingMeter;
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, View};
@@ -14,6 +14,7 @@ use crate::missed_charges::MissedCharges;
 use crate::retry_budget::{RetryBudget, Urgency};
 use crate::table::IntentIndex;
 use crate::timer::{Timer, Timers};
+use crate::undecided::{MemberWaits, UndecidedCloses};
 use crate::unfinished_counts::UnfinishedCounts;
 use crate::voting::{LedgerLink, VotingPool};
 use crate::{Effects, Event, SharedQueries};
@@ -32,6 +33,10 @@ pub(super) struct SharedState {
     pub cluster: Arc<Cluster>,
     pub view: View,
     pub membership: Membership,
+    /// It follows from `membership`.
+    pub view_id: ViewId,
+    pub closes: UndecidedCloses,
+    pub member_waits: MemberWaits,
     /// False during recovery: the shard then records, but neither sends, votes nor answers.
     pub is_active: bool,
     pub synced_sequence: LogSequence,
@@ -79,6 +84,9 @@ impl SharedState {
             cluster,
             view: View::default(),
             membership: Membership::default(),
+            view_id: ViewId::default(),
+            closes: UndecidedCloses::default(),
+            member_waits: MemberWaits::default(),
             is_active: false,
             synced_sequence: 0,
             protected_sequence: LogSequence::MAX,
@@ -213,6 +221,13 @@ impl Context<'_> {
         delay_us.map_or(cluster.max_round_trip_us, |delay_us| 2 * delay_us)
             + self.compute_queue_margin_us()
             + RETRY_MARGIN_US
+    }
+
+    /// Returns the time within which the farthest member syncs a record and answers.
+    pub fn compute_member_timeout_us(&self) -> u64 {
+        let (cluster, members) = (&self.shared.cluster, self.shared.membership.members);
+        let delays_us = members.iter().map(|member| cluster.get_delay_us(cluster.get_own_index(), member));
+        2 * delays_us.max().unwrap_or(0) + self.compute_queue_margin_us() + RETRY_MARGIN_US
     }
 
     /// Returns how much later a reply can be without any loss. Queues may still grow, so they count twice.

@@ -2,7 +2,7 @@
 
 use quorate_rules::{CertifiedTransaction, LogSequence};
 use quorate_spending::SpendingMeter;
-use quorate_types::{ActionHash, ExecutorSet, IntentKey};
+use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, IntentKey};
 use quorate_wire::{Delivery, LogRecord, Lookup, Message};
 
 use crate::Event;
@@ -29,6 +29,8 @@ pub struct Effects {
     /// Each goes to the ledger once, unless its last send time has passed by the time of the send.
     pub transactions: Vec<CertifiedTransaction>,
     pub events: Vec<(IntentKey, Event)>,
+    /// The members that a proven refusal lacks, each with the longest wait in microseconds.
+    pub awaited_members: Vec<(ExecutorIndex, u64)>,
     /// The values of each cap for which this executor refuses to vote.
     pub exceeded_caps: Vec<(IntentKey, String)>,
 }
@@ -42,6 +44,7 @@ impl Effects {
             messages: Vec::new(),
             transactions: Vec::new(),
             events: Vec::new(),
+            awaited_members: Vec::new(),
             exceeded_caps: Vec::new(),
         }
     }

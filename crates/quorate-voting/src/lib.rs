@@ -19,6 +19,7 @@ mod retry_budget;
 mod shard;
 mod table;
 mod timer;
+mod undecided;
 mod unfinished_counts;
 mod voting;
 

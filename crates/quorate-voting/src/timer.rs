@@ -28,8 +28,8 @@ pub(super) enum Timer {
     Send,
     /// No outcome has followed the deadline, and the ingress starts the termination.
     Termination,
-    /// The closes that decide a refusal's reason are overdue.
-    Closes,
+    /// The members' closes or acceptances of a proven refusal are overdue.
+    Members,
     /// The first waiting client gets `pending`.
     ClientWait,
     /// No further message is expected, and the intent leaves memory.

@@ -1,4 +1,4 @@
-//! How many intents have no outcome, in all and by API token. Admission divides the shard's capacity by these.
+//! How many intents have no outcome, in all, and by API token without the closed ones. Admission divides the shard's capacity by these.
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -17,8 +17,8 @@ impl UnfinishedCounts {
         *self.token_counts.entry(token).or_default() += 1;
     }
 
-    pub fn remove_intent(&mut self, token: Option<TokenId>) {
-        self.total_count -= 1;
+    /// Reverses [`Self::assign_intent`] for an intent that is closed or has ended.
+    pub fn unassign_intent(&mut self, token: Option<TokenId>) {
         if let Some(Entry::Occupied(mut entry)) = token.map(|token| self.token_counts.entry(token)) {
             *entry.get_mut() -= 1;
             if *entry.get() == 0 {

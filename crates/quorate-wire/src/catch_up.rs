@@ -132,7 +132,7 @@ mod tests {
         let frame = CatchUpFrame::Unfinished(vec![UnfinishedIntent {
             has_record: true,
             close: None,
-            close_token: None,
+            refusal: None,
             reserved_s: None,
             terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::SlotBound(1), deadline_ms: 300 },
             max_expiry_slot: 9,

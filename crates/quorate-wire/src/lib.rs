@@ -45,7 +45,7 @@ pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, Heartbeat, HeartbeatExtension, Phase, UnvotedLanding};
 pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
 pub use membership::Membership;
-pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
+pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
 pub use packet::PacketCodec;
 pub use persistent_state::{
     Checkpoint, InheritedDamage, LogPosition, MAX_START_COUNT, PersistentState, StopId, StopIds, StorePosition,

@@ -1,7 +1,7 @@
 //! The records of an executor's log.
 
-use quorate_rules::Record;
-use quorate_types::{IntentKey, Outcome, Slot, TokenId};
+use quorate_rules::{Record, RefusalState};
+use quorate_types::{IntentKey, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -13,12 +13,14 @@ pub const LOG_FORMAT_VERSION: u8 = 7;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
-    /// This executor's vote, skip or close.
+    /// This executor's vote, skip, close or acceptance of a refusal.
     Intent {
         terms: IntentTerms,
         record: Record,
         /// The requests that were known then, among them that of each vote.
         requests: SmallVec<[RequestSummary; 1]>,
+        /// It is present if the record has a close.
+        refusal: Option<Box<RefusalState>>,
     },
     Outcome(Outcome),
     /// Replaces every earlier `PersistentState`.
@@ -34,8 +36,6 @@ pub enum LogRecord {
     PresumedSpending(Slot, Counters),
     /// The `period_s` of the spending counters. An earlier value shows from which period a sum was carried over.
     SpendingPeriod(u64),
-    /// The token of a call that has closed an intent without a request. It precedes the close.
-    CloseToken(IntentKey, TokenId),
     /// The Unix time at which a vote has reserved its charge, if the deadline leaves its period open. It precedes the vote.
     ReservationTime(IntentKey, u64),
 }

@@ -1,7 +1,9 @@
 //! Messages between the shards of different executors.
 
-use quorate_rules::{Close, Incarnation, IntentKind, MAX_ROUND_COUNT, Record, Version};
-use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, RequestHash, Slot, TokenId};
+use quorate_rules::{
+    Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest, Version, ViewId,
+};
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, RequestHash, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{DecodeError, RequestSummary, check_range};
@@ -58,6 +60,15 @@ impl From<IntentKey> for KeyHead {
     }
 }
 
+/// Asks for the receiver's close, its abstention or the outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CloseQuery {
+    /// The intent can no longer land, so the receiver need not wait for its deadline.
+    pub is_proven: bool,
+    /// For the draft of a receiver that has no request.
+    pub request: RefusedRequest,
+}
+
 /// A message about one intent. Any message may be lost, delayed, duplicated or reordered.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
@@ -82,15 +93,19 @@ pub enum Message {
     /// an id that is bound to a slot below `retention_watermark`.
     NoRecord { key: IntentKey, query_id: u32, retention_watermark: Slot },
     /// The sender has closed the intent after `round_count` rounds, and has found no landing in the blocks through
-    /// `followed_slot`. With `needs_reply` it asks for the receiver's close or outcome. `token` is for the refusal.
+    /// `followed_slot`. A synced member adds its state in its view.
     Close {
         terms: IntentTerms,
         round_count: u8,
         close: Close,
         followed_slot: Slot,
-        needs_reply: bool,
-        token: Option<TokenId>,
+        member_state: Option<Box<(ViewId, MemberState)>>,
+        query: Option<Box<CloseQuery>>,
     },
+    /// Asks a member to accept a refusal's value. It replies with its close, its abstention or the outcome.
+    Proposal { terms: IntentTerms, proposal: Box<Proposal> },
+    /// The sender is past the retention of the intent, and so may not close it.
+    Abstention { key: IntentKey, view: Box<ViewId> },
     /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
     AcknowledgementRequest { key: IntentKey },
     /// The sender has sent the first copy of the certified bytes to the ledger.
@@ -105,12 +120,14 @@ impl Message {
             Self::Request { request, .. } => request.key.to_prefix(),
             Self::Outcome { outcome, .. } => outcome.key.to_prefix(),
             Self::OutcomeAcknowledgement { head } => head.0,
-            Self::Record { terms, .. } | Self::Close { terms, .. } | Self::ChargeNotice { terms, .. } => {
-                terms.key.to_prefix()
-            }
-            Self::AcknowledgementRequest { key } | Self::Query { key, .. } | Self::NoRecord { key, .. } => {
-                key.to_prefix()
-            }
+            Self::Record { terms, .. }
+            | Self::Close { terms, .. }
+            | Self::Proposal { terms, .. }
+            | Self::ChargeNotice { terms, .. } => terms.key.to_prefix(),
+            Self::AcknowledgementRequest { key }
+            | Self::Query { key, .. }
+            | Self::NoRecord { key, .. }
+            | Self::Abstention { key, .. } => key.to_prefix(),
             Self::CompactVote { prefix, .. }
             | Self::CompactOutcome { prefix, .. }
             | Self::PrefixQuery { prefix }

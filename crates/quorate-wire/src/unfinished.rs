@@ -1,7 +1,7 @@
 //! An intent without an outcome, as a log or a peer reports it.
 
-use quorate_rules::Close;
-use quorate_types::{Slot, TokenId};
+use quorate_rules::{Close, RefusalState};
+use quorate_types::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::{IntentTerms, RequestSummary};
@@ -16,8 +16,8 @@ pub struct UnfinishedIntent {
     pub has_record: bool,
     /// The earlier close, whose reason the recovery repeats.
     pub close: Option<Close>,
-    /// The token for a refusal that none of `requests` explains.
-    pub close_token: Option<TokenId>,
+    /// It is present if the intent is closed there.
+    pub refusal: Option<Box<RefusalState>>,
     /// The Unix time at which a peer has reserved the charges of `requests`, if it knows that.
     pub reserved_s: Option<u64>,
 }

@@ -2,11 +2,12 @@
 
 use std::fmt;
 
+use quorate_rules::RefusalValue;
 use quorate_types::{Answer, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
 use quorate_voting::Event;
 
 use crate::bookkeeping::{check_cap_is_kept, check_cap_is_refunded, check_outcome_details};
-use crate::history::{EPOCH_US, IntentHistory, StopEvent};
+use crate::history::{EPOCH_US, GivenAnswer, IntentHistory, StopEvent};
 use crate::{History, MS};
 
 /// How far the simulated wall clocks and their estimates may be from true time without a fault.
@@ -22,6 +23,8 @@ pub enum Guarantee {
     Deadline,
     /// Final answers and stored outcomes agree with the ledger and with each other.
     TrueAnswers,
+    /// All stored and answered refusals of an intent are equal in every field.
+    AgreedRefusal,
     /// An outcome has the token and the action of the request that landed, and `conflict` follows from the action.
     TrueDetails,
     /// No executor votes beyond a cap, or counts what was not spent.
@@ -58,11 +61,12 @@ impl fmt::Display for Violation {
 
 type Checker = fn(&History, IntentKey, &IntentHistory) -> Result<(), String>;
 
-const CHECKERS: [(Guarantee, Checker); 11] = [
+const CHECKERS: [(Guarantee, Checker); 12] = [
     (Guarantee::AtMostOnce, check_at_most_once),
     (Guarantee::QuorumMatch, check_quorum_match),
     (Guarantee::Deadline, check_deadline),
     (Guarantee::TrueAnswers, check_true_answers),
+    (Guarantee::AgreedRefusal, check_agreed_refusal),
     (Guarantee::TrueDetails, check_outcome_details),
     (Guarantee::DurableAnswers, check_durable_answers),
     (Guarantee::NoSpuriousOutcome, check_spurious_outcome),
@@ -173,10 +177,40 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
     Ok(())
 }
 
+/// A refusal is as durable in its members' acceptances as in its outcome. Members past the retention keep neither.
+fn is_answer_durable(history: &History, intent: &IntentHistory, given: &GivenAnswer) -> bool {
+    let Answer::Final { outcome, .. } = &given.answer else { return true };
+    let is_accepted = |value: &RefusalValue| {
+        (outcome.status, outcome.get_block_time()) == (OutcomeStatus::Refused { reason: value.reason }, value.block)
+    };
+    let acceptances =
+        intent.acceptances.iter().filter(|(_, time_us, value)| *time_us <= given.time_us && is_accepted(value));
+    let acceptors: ExecutorSet = acceptances.map(|acceptance| acceptance.0).collect();
+    let retention_end = outcome.pinned_slot.zip(history.retention_slots).filter(|_| outcome.is_slot_bound);
+    let may_have_abstainers =
+        retention_end.is_some_and(|(slot, count)| slot + count < history.ledger.get_newest_slot(given.time_us));
+    (given.outcome_holders | acceptors).len() >= history.quorum_size || may_have_abstainers && !acceptors.is_empty()
+}
+
+fn check_agreed_refusal(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    let answered = intent.iter_answers().filter_map(|(call, given)| match &given.answer {
+        Answer::Final { outcome, .. } if outcome.get_signature().is_none() && !call.request.flags.is_dry_run => {
+            Some(outcome)
+        }
+        _ => None,
+    });
+    let mut refusals = intent.stored_refusals.iter().chain(answered);
+    let first = refusals.next();
+    match refusals.find(|&other| Some(other) != first) {
+        Some(other) if !may_lose_refusal(history, intent) => Err(format!("refusals differ: {first:?} and {other:?}")),
+        _ => Ok(()),
+    }
+}
+
 fn check_durable_answers(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
     let answers = intent.iter_answers().filter(|(call, _)| !call.request.flags.is_dry_run);
     let finals = answers.clone().map(|(_, given)| given).filter(|given| matches!(given.answer, Answer::Final { .. }));
-    if let Some(given) = finals.clone().find(|given| given.outcome_holders.len() < history.quorum_size) {
+    if let Some(given) = finals.clone().find(|given| !is_answer_durable(history, intent, given)) {
         return Err(format!("too few disks hold {given:?}"));
     }
     let first_final_us = finals.map(|given| given.time_us).min().unwrap_or(u64::MAX);

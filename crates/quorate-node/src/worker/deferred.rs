@@ -21,9 +21,10 @@ impl<W> DeferredInputs<W> {
         match input {
             ShardInput::ClientRequest { request, .. }
             | ShardInput::Message { message: Message::Request { request, .. }, .. } => request.deadline_ms < time_ms,
-            ShardInput::Message { message: Message::Record { terms, .. } | Message::Close { terms, .. }, .. } => {
-                terms.deadline_ms < time_ms
-            }
+            ShardInput::Message {
+                message: Message::Record { terms, .. } | Message::Close { terms, .. } | Message::Proposal { terms, .. },
+                ..
+            } => terms.deadline_ms < time_ms,
             ShardInput::Message { message: Message::Outcome { outcome, is_ingress, .. }, .. } => {
                 *is_ingress || outcome.get_signature().is_none()
             }

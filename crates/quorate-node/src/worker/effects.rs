@@ -1,7 +1,7 @@
 //! Carries out a shard's effects through the driver, and answers its queries.
 
 use quorate_spending::SpendingMeter;
-use quorate_types::{ActionHash, IntentKey};
+use quorate_types::{ActionHash, ExecutorSet, IntentKey};
 use quorate_voting::{Effects, Event, SharedQueries};
 use quorate_wire::{LogRecord, Lookup};
 
@@ -49,6 +49,9 @@ impl<D: Driver> ShardWorker<D> {
             if matches!(event, Event::UnknownLanding { .. } | Event::Contradiction) {
                 self.outgoing.push(RouterInput::Event(key, event));
             }
+        }
+        for (member, waited_us) in self.shard.effects.awaited_members.drain(..) {
+            self.outgoing.push(RouterInput::AwaitedMembers { members: ExecutorSet::from_index(member), waited_us });
         }
         for (waiter, reply) in self.shard.answers.drain(..) {
             self.outgoing.push(RouterInput::Reply(waiter, reply));

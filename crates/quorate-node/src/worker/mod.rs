@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crossbeam_utils::atomic::AtomicCell;
 use futures::channel::oneshot;
 use quorate_rules::LogSequence;
-use quorate_types::{IntentKey, Slot, TokenId};
+use quorate_types::{BlockTime, IntentKey, Slot, TokenId};
 use quorate_voting::{PREFETCH_BATCH_COUNT, Shard};
 use quorate_wire::{Message, Rejection, Reply, Ticket};
 
@@ -22,6 +23,8 @@ use super::{BuildBatch, Driver, Node, RouterInput, ShardInput};
 /// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
 const DEFERRED_BATCH_COUNT: usize = 32;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
+/// So many closed intents in all shards displace no live one.
+const MAX_CLOSED_COUNT: usize = 2_000_000;
 
 /// What a shard publishes after each pass.
 #[derive(Default)]
@@ -29,6 +32,8 @@ const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
 pub struct ShardLoad {
     build_delay_us: AtomicU64,
     unfinished_count: AtomicU64,
+    live_count: AtomicU64,
+    earliest_close: AtomicCell<Option<BlockTime>>,
 }
 
 impl ShardLoad {
@@ -39,6 +44,15 @@ impl ShardLoad {
 
     pub fn get_unfinished_count(&self) -> u64 {
         self.unfinished_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the unfinished count without the closed intents that fit their own limit.
+    pub fn get_live_count(&self) -> u64 {
+        self.live_count.load(Ordering::Relaxed)
+    }
+
+    pub fn find_earliest_close(&self) -> Option<BlockTime> {
+        self.earliest_close.load()
     }
 }
 
@@ -54,6 +68,8 @@ pub struct ShardWorker<D: Driver> {
     admission: Admission,
     deferred_inputs: DeferredInputs<D::Waiter>,
     backups: HeldBackups<D::Waiter>,
+    /// The value that was last published.
+    earliest_close: Option<BlockTime>,
     /// The input for the router that the present pass has produced.
     outgoing: Vec<RouterInput<D::Waiter>>,
     /// The appended batches that are not durable yet.
@@ -77,6 +93,7 @@ impl<D: Driver> ShardWorker<D> {
             admission: Admission::default(),
             deferred_inputs: DeferredInputs::new(),
             backups: HeldBackups::new(),
+            earliest_close: None,
             outgoing: Vec::new(),
             unsynced_batches: VecDeque::new(),
             unprotected_batches: VecDeque::new(),
@@ -247,7 +264,7 @@ impl<D: Driver> ShardWorker<D> {
     fn admits_request(&mut self, key: IntentKey, token: Option<TokenId>, deadline_ms: u64) -> bool {
         let counts = UnfinishedCounts {
             token_count: self.shard.get_token_unfinished_count(token) as u64,
-            total_count: self.shard.get_unfinished_count() as u64,
+            total_count: self.count_live_intents(),
             active_token_count: self.shard.count_active_tokens() as u64,
         };
         let has_memory = counts.total_count
@@ -267,21 +284,33 @@ impl<D: Driver> ShardWorker<D> {
     fn has_memory_for(&self, message: &Message) -> bool {
         let (key, factor) = match message {
             Message::Request { request, .. } => (request.key, 2),
-            Message::Close { terms, needs_reply: true, .. } => (terms.key, 3),
+            Message::Close { terms, query: Some(_), .. } | Message::Proposal { terms, .. } => (terms.key, 3),
             Message::Close { terms, .. } | Message::Record { terms, .. } | Message::ChargeNotice { terms, .. } => {
                 (terms.key, 2)
             }
             _ => return true,
         };
-        self.shard.get_unfinished_count() as u64 <= factor * self.node.get_max_unfinished_count_per_shard()
+        self.count_live_intents() <= factor * self.node.get_max_unfinished_count_per_shard()
             || self.shard.has_intent(key)
             || self.node.driver.may_have_outcome(key)
+    }
+
+    /// Closed intents can wait seconds for a member, so they have their own limit, and count only beyond it.
+    fn count_live_intents(&self) -> u64 {
+        let max_closed_count = MAX_CLOSED_COUNT / self.node.settings.shard_count;
+        (self.shard.get_unfinished_count() - self.shard.get_closed_count().min(max_closed_count)) as u64
     }
 
     fn publish_state(&mut self) {
         let load = &self.node.shard_loads[self.shard_index];
         load.build_delay_us.store(self.shard.get_backlog_us(), Ordering::Relaxed);
         load.unfinished_count.store(self.shard.get_unfinished_count() as u64, Ordering::Relaxed);
+        load.live_count.store(self.count_live_intents(), Ordering::Relaxed);
+        // It precedes the followed block, so a checkpoint at that block covers every close before it.
+        let earliest_close = self.shard.find_earliest_close();
+        if std::mem::replace(&mut self.earliest_close, earliest_close) != earliest_close {
+            load.earliest_close.store(earliest_close);
+        }
         let slot = self.shard.get_followed_slot();
         if std::mem::replace(&mut self.reported_slot, slot) != slot {
             self.node.driver.send_to_router(&mut vec![RouterInput::Followed { shard_index: self.shard_index, slot }]);

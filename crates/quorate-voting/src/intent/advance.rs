@@ -2,8 +2,8 @@
 
 use std::ops::BitAnd;
 
-use quorate_rules::{IntentKind, is_answer_durable, is_intent_unknown};
-use quorate_types::{Answer, ExecutorSet, Outcome, PendingReason, RefusalReason};
+use quorate_rules::{IntentKind, RefusalValue, is_answer_durable, is_intent_unknown};
+use quorate_types::{Answer, ExecutorSet, Outcome, PendingReason};
 use quorate_wire::{Delivery, Message, Rejection, Reply};
 
 use super::{Client, Intent, Stage};
@@ -52,6 +52,7 @@ impl<W> Intent<W> {
         if context.shared.coverage.is_outside_retention(kind) {
             let expiry_slot = kind.get_bound_slot().unwrap_or(0) + context.shared.cluster.settings.lifetime_slots;
             let is_retained = voting.poll_charge_inquiry(context, expiry_slot, self.synced_peers);
+            voting.send_abstention(context);
             // The inquiries of several voters must not wait for each other. The floor shows that this is no denial.
             self.send_no_record(context);
             self.answer_clients(&Answer::OutsideRetention, answers);
@@ -60,19 +61,15 @@ impl<W> Intent<W> {
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
         let is_refused = voting.get_tally().has_refusal_proof(&context.shared.cluster.quorums);
-        if is_refused
-            && kind != IntentKind::DryRun
-            && let Some(reason) = voting.poll_refusal_reason(context)
-        {
-            let outcome = create_refusal(context, voting, reason);
-            self.update_outcome(context, outcome, OutcomeSource::RefusalProof);
-            return true;
-        }
         if !is_known {
             self.advance_unknown(context, answers);
             return false;
         }
-        let is_retained = voting.advance_state(context, has_clients);
+        let is_retained = voting.advance_state(context, has_clients, is_refused);
+        if let Some(value) = voting.take_final_refusal() {
+            self.update_outcome(context, create_refusal(context, *value), OutcomeSource::RefusalProof);
+            return true;
+        }
         self.querying_peers = ExecutorSet::EMPTY;
         if !self.record_querying_peers.is_empty() {
             voting.send_state(context, std::mem::take(&mut self.record_querying_peers));
@@ -83,7 +80,14 @@ impl<W> Intent<W> {
             let has_quorum = context.get_reachable_peers().len() + 1 >= context.shared.cluster.get_quorum_size();
             let create_answer = || match is_refused || has_quorum {
                 true => Answer::Final {
-                    outcome: create_refusal(context, voting, voting.choose_dry_run_reason()),
+                    outcome: create_refusal(
+                        context,
+                        RefusalValue {
+                            reason: voting.choose_dry_run_reason(),
+                            block: context.shared.followed_block,
+                            request: voting.get_candidates().find_first_request(),
+                        },
+                    ),
                     is_conflict: false,
                 },
                 false => Answer::Pending(PendingReason::NoQuorum),
@@ -167,7 +171,9 @@ impl<W> Intent<W> {
         let shared = &context.shared;
         let is_outside_retention = shared.coverage.is_outside_retention(context.header.kind);
         let is_confirmed = shared.confirmed.find_outcome(context.header.key).is_some();
-        let is_durable = is_confirmed || is_answer_durable(self.synced_peers, &shared.cluster.quorums);
+        // Every member has synced the value of a refusal before any executor has its outcome.
+        let is_refusal = finished.outcome.get_signature().is_none();
+        let is_durable = is_refusal || is_confirmed || is_answer_durable(self.synced_peers, &shared.cluster.quorums);
         // A block does not name the action that ran, so the active peers get one reply timeout to tell it.
         let awaits_action =
             finished.lacks_action() && !(shared.cluster.peers - shared.view.inactive - self.reporting_peers).is_empty();
@@ -236,8 +242,9 @@ impl<W> Intent<W> {
     fn get_pending_reason(&self, context: &Context) -> PendingReason {
         let cluster = &context.shared.cluster;
         let awaits_expiry = |voting: &Voting| {
-            voting.get_tally().get_closed().len() >= cluster.get_quorum_size()
-                || !context.is_open() && voting.get_certificate().is_some()
+            let is_closed = voting.get_tally().get_closed().len() >= cluster.get_quorum_size();
+            (is_closed || !context.is_open() && voting.get_certificate().is_some())
+                && !voting.get_tally().has_refusal_proof(&cluster.quorums)
         };
         if context.shared.view.has_second_quorum || cluster.find_quorum_delay_us(context.shared.view.inactive).is_none()
         {
@@ -260,9 +267,10 @@ impl<W> Client<W> {
     }
 }
 
-fn create_refusal(context: &Context, voting: &Voting, reason: RefusalReason) -> Outcome {
+fn create_refusal(context: &Context, RefusalValue { reason, block, request }: RefusalValue) -> Outcome {
     let bound_slot = context.header.kind.get_bound_slot();
-    let first_pin = voting.get_candidates().list_summaries().first().map(|request| request.pinned_slot);
-    let refusal = Outcome::from_refusal(context.header.key, reason, context.shared.followed_block);
-    Outcome { pinned_slot: bound_slot.or(first_pin), is_slot_bound: bound_slot.is_some(), ..refusal }
+    let mut refusal = Outcome::from_refusal(context.header.key, reason, block);
+    (refusal.pinned_slot, refusal.is_slot_bound) = (bound_slot.or(request.pinned_slot), bound_slot.is_some());
+    (refusal.details.token, refusal.details.metadata) = (request.token, request.metadata);
+    refusal
 }

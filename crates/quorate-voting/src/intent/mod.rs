@@ -2,9 +2,9 @@
 
 mod advance;
 
-use quorate_rules::{Close, IntentKind, Record};
+use quorate_rules::{Close, IntentKind, Proposal, Record};
 use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome, Request, TokenId};
-use quorate_wire::{IntentTerms, Lookup, RequestSummary};
+use quorate_wire::{CloseQuery, IntentTerms, Lookup, RequestSummary};
 use smallvec::SmallVec;
 
 use super::compact::CompactMessages;
@@ -203,13 +203,22 @@ impl<W> Intent<W> {
         sender: ExecutorIndex,
         round_count: usize,
         close: Close,
-        needs_reply: bool,
+        query: Option<&CloseQuery>,
     ) {
-        if needs_reply && !self.is_unfinished() {
+        if query.is_some() && !self.is_unfinished() {
             self.querying_peers.insert(sender);
         }
         if let Some(voting) = self.get_voting_mut() {
-            voting.handle_close(context, sender, round_count, close, needs_reply);
+            voting.handle_close(context, sender, round_count, close, query);
+        }
+    }
+
+    pub fn handle_proposal(&mut self, context: &mut Context, sender: ExecutorIndex, proposal: &Proposal) {
+        if !self.is_unfinished() {
+            self.querying_peers.insert(sender);
+        }
+        if let Some(voting) = self.get_voting_mut() {
+            voting.handle_proposal(context, sender, proposal);
         }
     }
 
@@ -301,10 +310,7 @@ impl<W> Intent<W> {
         }
         match source {
             OutcomeSource::Receipt => finished.announce_landing(context),
-            OutcomeSource::RefusalProof if voting.is_initiator() => {
-                self.is_announced = !self.clients.is_empty();
-                context.broadcast_message(finished.to_message(context, self.is_announced));
-            }
+            OutcomeSource::RefusalProof => context.broadcast_message(finished.to_message(context, false)),
             // The peers tell the action that a block does not name only when they are asked.
             _ if finished.lacks_action() => self.is_announced = false,
             _ => {}

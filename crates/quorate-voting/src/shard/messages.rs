@@ -1,5 +1,6 @@
 //! Passes the peers' messages to their intents.
 
+use quorate_rules::MemberState;
 use quorate_types::{ExecutorIndex, KeyPrefix};
 use quorate_wire::{KeyHead, Message};
 use smallvec::SmallVec;
@@ -71,18 +72,30 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     });
                 }
             }
-            Message::Close { terms, round_count, close, followed_slot, needs_reply, token } => {
+            Message::Close { terms, round_count, close, followed_slot, member_state, query } => {
                 self.load_and_update(terms.key, |intent, context| {
                     context.header.update_kind(terms.kind);
                     // The close of a late or settled copy does not cut short a request that others can still land.
                     context.header.deadline_ms.get_or_insert(terms.deadline_ms);
-                    intent.handle_close(context, sender, round_count.into(), close, needs_reply);
+                    intent.handle_close(context, sender, round_count.into(), close, query.as_deref());
                     if let Some(voting) = intent.get_voting_mut() {
                         voting.count_followed_slot(sender, followed_slot);
-                        voting.update_close_token(token);
+                        if let Some((view, state)) = member_state.map(|state| *state) {
+                            voting.handle_member_state(context, sender, view, state);
+                        }
                     }
                 })
             }
+            Message::Proposal { terms, proposal } => self.load_and_update(terms.key, |intent, context| {
+                context.header.update_kind(terms.kind);
+                context.header.deadline_ms.get_or_insert(terms.deadline_ms);
+                intent.handle_proposal(context, sender, &proposal);
+            }),
+            Message::Abstention { key, view } => self.update_by_key(key, |intent, context| {
+                if let Some(voting) = intent.get_voting_mut() {
+                    voting.handle_member_state(context, sender, *view, MemberState::Abstained);
+                }
+            }),
             // The counters of a recovery's source may include a landing whose outcome it has dropped.
             Message::ChargeNotice { terms, .. } if self.shared.coverage.is_outside_retention(terms.kind) => {}
             Message::ChargeNotice { terms, request } => {

@@ -10,7 +10,7 @@ mod messages;
 use std::sync::Arc;
 
 pub use builds::BuildId;
-use quorate_rules::{IntentKind, LogSequence};
+use quorate_rules::{IntentKind, LogSequence, ViewId};
 use quorate_types::{BlockTime, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Membership, Message, Reply, UnfinishedIntent, View};
 use smallvec::SmallVec;
@@ -182,11 +182,11 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
     }
 
-    /// Closes an intent that this executor's disk or a peer's recovery reply knows, unless it has an outcome.
+    /// Closes an intent that this executor's disk or a source knows, unless it has an outcome. An active shard, which copies
+    /// for a join, does so only if the source has closed it.
     pub fn restore_intent(&mut self, unfinished: &UnfinishedIntent) {
         let terms = unfinished.terms;
-        assert!(!self.shared.is_active, "restore_intent after activation: key={}", terms.key);
-        if terms.kind != IntentKind::DryRun {
+        if terms.kind != IntentKind::DryRun && (!self.shared.is_active || unfinished.refusal.is_some()) {
             let index = self.load_intent(terms.key);
             self.update_intent(index, |_, context| context.header.update_kind(terms.kind));
             self.update_voting(index, |voting, context| voting.restore(context, unfinished));
@@ -223,15 +223,14 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             if spending.is_some_and(|spending| !spending.has_reservation(header.key)) {
                 requests.iter_mut().for_each(|request| request.charge.clear());
             }
-            let (close, close_token) =
-                (voting.get_tally().get_close(own_index), voting.get_records().get_close_token());
+            let close = voting.get_tally().get_close(own_index);
             Some(UnfinishedIntent {
                 terms: header.get_terms(),
                 max_expiry_slot,
                 requests,
                 has_record: true,
                 close,
-                close_token,
+                refusal: voting.get_records().get_refusal_state().cloned().map(Box::new),
                 reserved_s: spending.and_then(|spending| spending.find_reserved_s(header.key)),
             })
         };
@@ -240,10 +239,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
 
     /// Discards what superseded incarnations said. The driver calls it before it passes a message that carried them.
     pub fn set_membership(&mut self, membership: &Membership) {
+        let was_synced = self.shared.membership.is_synced;
         let incarnations = &mut self.shared.membership.incarnations;
         let superseded = incarnations.merge(&membership.incarnations) & self.shared.cluster.peers;
         self.shared.membership = Membership { incarnations: *incarnations, ..*membership };
-        if superseded.is_empty() {
+        let view_id = ViewId::new(membership.epoch_number, membership.members, &self.shared.membership.incarnations);
+        let has_new_view = std::mem::replace(&mut self.shared.view_id, view_id) != view_id;
+        if superseded.is_empty() && !has_new_view && was_synced == membership.is_synced {
             return;
         }
         self.early_messages.discard_senders(superseded);
@@ -436,6 +438,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             }
         }
         self.timers.flush_entries();
+        self.shared
+            .member_waits
+            .poll_report(self.now_us, |member, waited_us| self.effects.awaited_members.push((member, waited_us)));
         dirty_indexes.clear();
         (self.dirty_indexes, self.answers) = (dirty_indexes, answers);
     }
@@ -483,7 +488,17 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.shared.unfinished.total_count
     }
 
-    /// Returns how many of the unfinished intents began with a request of `token`, at any ingress.
+    /// Returns how many of the unfinished intents this executor has closed.
+    pub fn get_closed_count(&self) -> usize {
+        self.shared.closes.get_count()
+    }
+
+    /// Returns the earliest block that the refusal of one of those can name.
+    pub fn find_earliest_close(&self) -> Option<BlockTime> {
+        self.shared.closes.find_earliest_block()
+    }
+
+    /// Returns how many of the open intents began with a request of `token`, at any ingress.
     pub fn get_token_unfinished_count(&self, token: Option<TokenId>) -> usize {
         self.shared.unfinished.get_token_count(token)
     }
@@ -497,7 +512,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     pub fn find_next_timeout_us(&self) -> Option<u64> {
         let termination_us = (!self.shared.termination_queue.is_empty()).then_some(self.next_termination_us);
         let query_us = self.early_messages.find_next_time_us(self.shared.get_request_grace_us());
-        [self.timers.find_next_time_us(), termination_us, query_us].into_iter().flatten().min()
+        let report_us = self.shared.member_waits.find_report_time_us();
+        [self.timers.find_next_time_us(), termination_us, query_us, report_us].into_iter().flatten().min()
     }
 }
 

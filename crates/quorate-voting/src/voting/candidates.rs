@@ -1,6 +1,6 @@
 //! The requests for one intent, and this executor's builds of them.
 
-use quorate_rules::{IntentKind, Tally, Version};
+use quorate_rules::{IntentKind, RefusedRequest, Version};
 use quorate_spending::Headroom;
 use quorate_types::{
     ActionHash, BlockTime, BuildError, BuiltTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome,
@@ -9,6 +9,7 @@ use quorate_types::{
 use quorate_wire::{Delivery, IntentTerms, RequestSummary, RequestTag, VoteCheck};
 use smallvec::SmallVec;
 
+use super::records::Records;
 use crate::build_result::BuildNumber;
 use crate::context::{Context, Header};
 use crate::missed_charges::create_notice;
@@ -138,8 +139,14 @@ impl Candidates {
         self.summaries.iter().cloned().chain(self.list.iter().map(Candidate::to_summary)).collect()
     }
 
-    pub fn find_first_token(&self) -> Option<TokenId> {
-        self.summaries.iter().find_map(|summary| summary.token).or(self.token)
+    /// Returns what a refusal keeps of the earliest request.
+    pub fn find_first_request(&self) -> RefusedRequest {
+        let to_request = |RequestSummary { pinned_slot, token, metadata, .. }| RefusedRequest {
+            pinned_slot: Some(pinned_slot),
+            token,
+            metadata,
+        };
+        self.list_summaries().into_iter().next().map(to_request).unwrap_or_default()
     }
 
     /// Reserves the charge of a transaction that a peer has sent.
@@ -280,9 +287,15 @@ impl Candidates {
     }
 
     /// Returns the stored candidate if its request is new.
-    pub fn add_candidate(&mut self, context: &mut Context, candidate: Candidate, tally: &Tally) -> Option<&Candidate> {
+    pub fn add_candidate(
+        &mut self,
+        context: &mut Context,
+        candidate: Candidate,
+        records: &Records,
+    ) -> Option<&Candidate> {
+        let tally = records.get_tally();
         let (request_hash, request) = (candidate.request_hash, &candidate.request);
-        if let (None, Some(token)) = (self.token, request.token) {
+        if let (None, Some(token), None) = (self.token, request.token, records.get_refusal_state()) {
             self.token = Some(token);
             context.shared.unfinished.assign_intent(token);
         }

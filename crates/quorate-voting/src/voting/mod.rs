@@ -3,24 +3,28 @@
 mod build_plan;
 mod candidates;
 mod charge_inquiry;
+mod closing;
 mod exchange;
 mod policy;
 mod pool;
+mod prover;
 mod records;
-mod refusal_reason;
 mod relay;
 mod submission;
 mod termination;
 
 use std::ops::RangeInclusive;
 
-use quorate_rules::{Certificate, Close, IntentKind, Record, Tally, Vote};
+use quorate_rules::{
+    Certificate, Close, IntentKind, MemberState, Proposal, Record, RefusalValue, RefusedRequest, Tally, ViewId, Vote,
+    find_specific_reason,
+};
 use quorate_spending::Headroom;
 use quorate_types::{
     Answer, BlockTime, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, TokenId,
     prefetch_value,
 };
-use quorate_wire::{Message, RequestSummary, UnfinishedIntent};
+use quorate_wire::{CloseQuery, Message, RequestSummary, UnfinishedIntent};
 
 use self::build_plan::BuildPlan;
 pub(super) use self::candidates::Candidate;
@@ -56,6 +60,7 @@ pub(super) struct Voting {
     certificate: Option<Certificate>,
     submission: Submission,
     termination: Termination,
+    final_refusal: Option<Box<RefusalValue>>,
     charge_inquiry: ChargeInquiry,
     /// Whether a client has given the intent to this executor, which then owes it an outcome.
     is_ingress: bool,
@@ -89,18 +94,14 @@ impl Voting {
         Some(candidate.to_summary()).filter(|request| kind != IntentKind::DryRun && !request.charge.is_empty())
     }
 
-    /// Returns whether the peers wait for this executor to announce a refusal.
-    pub fn is_initiator(&self) -> bool {
-        self.termination.has_asked_peers()
-    }
-
     /// A request for a known intent joins it: it is sent to the peers only if this executor comes to vote for it.
     /// Returns whether it was sent now.
     pub fn handle_client_request(&mut self, context: &mut Context, mut candidate: Candidate) -> bool {
         self.is_ingress = true;
-        self.records.update_close_token(candidate.request.token);
         if context.now_us >= context.to_monotonic_us(candidate.request.deadline_ms) {
             if context.header.deadline_ms.is_some() {
+                let Request { pinned_slot, token, metadata, .. } = candidate.request;
+                self.records.merge_refused_request(&RefusedRequest { pinned_slot: Some(pinned_slot), token, metadata });
                 return false;
             }
             self.arrival_reason = Some(RefusalReason::WindowPassed);
@@ -108,7 +109,7 @@ impl Voting {
         }
         context.header.update_deadline(candidate.request.deadline_ms);
         candidate.is_shared = context.is_open() && !self.records.has_own_record() && self.certificate.is_none();
-        let added = self.candidates.add_candidate(context, candidate, self.records.get_tally());
+        let added = self.candidates.add_candidate(context, candidate, &self.records);
         let Some(candidate) = added.filter(|candidate| candidate.is_shared) else { return false };
         context.broadcast_message(Message::Request { request: candidate.request.clone(), is_ingress: true });
         true
@@ -126,7 +127,7 @@ impl Voting {
     /// Gives an unknown intent a deadline in the past, so that it is closed without a request.
     pub fn handle_client_settle(&mut self, header: &mut Header, token: Option<TokenId>) {
         self.is_ingress = true;
-        self.records.update_close_token(token);
+        self.records.merge_refused_request(&RefusedRequest { token, ..RefusedRequest::default() });
         if header.deadline_ms.is_none() {
             header.update_deadline(0);
             self.arrival_reason = Some(RefusalReason::NotStarted);
@@ -146,15 +147,10 @@ impl Voting {
         }
         context.header.update_deadline(request.deadline_ms);
         let candidate = Candidate::new(context.queries, request, sender);
-        let added = self.candidates.add_candidate(context, candidate, self.records.get_tally());
+        let added = self.candidates.add_candidate(context, candidate, &self.records);
         if let Some(candidate) = added.filter(|_| is_ingress) {
             relay::relay_request(context, sender, &candidate.request);
         }
-    }
-
-    /// Notes the token that a peer's close names, for a refusal that no request explains here.
-    pub fn update_close_token(&mut self, token: Option<TokenId>) {
-        self.records.update_close_token(token);
     }
 
     pub fn handle_record(&mut self, context: &mut Context, author: ExecutorIndex, record: &Record) {
@@ -167,12 +163,42 @@ impl Voting {
         author: ExecutorIndex,
         round_count: usize,
         close: Close,
-        needs_reply: bool,
+        query: Option<&CloseQuery>,
     ) {
         self.records.count_close(context, author, round_count, close);
-        if needs_reply {
-            self.termination.add_initiator(context, author);
+        if let Some(query) = query {
+            self.records.merge_refused_request(&query.request);
+            self.termination.add_initiator(context, author, query.is_proven);
         }
+    }
+
+    /// Only an executor that may become a prover keeps the state.
+    pub fn handle_member_state(
+        &mut self,
+        context: &mut Context,
+        member: ExecutorIndex,
+        view: ViewId,
+        state: MemberState,
+    ) {
+        if self.is_ingress || self.termination.has_started() {
+            self.termination.merge_member_state(context, member, view, state);
+        }
+    }
+
+    pub fn handle_proposal(&mut self, context: &mut Context, sender: ExecutorIndex, proposal: &Proposal) {
+        self.termination.add_initiator(context, sender, true);
+        if !context.shared.coverage.is_outside_retention(context.header.kind) {
+            self.records.accept_proposal(context, &self.candidates, proposal);
+        }
+    }
+
+    pub fn send_abstention(&mut self, context: &mut Context) {
+        self.termination.send_abstention(context);
+    }
+
+    /// Returns the refusal's value once every member has accepted it.
+    pub fn take_final_refusal(&mut self) -> Option<Box<RefusalValue>> {
+        self.final_refusal.take()
     }
 
     /// Notes that `executor` has found no landing in the blocks through `slot`.
@@ -234,9 +260,12 @@ impl Voting {
     pub fn restore(&mut self, context: &mut Context, unfinished: &UnfinishedIntent) {
         context.header.update_deadline(unfinished.terms.deadline_ms);
         self.candidates.restore_summaries(&unfinished.requests);
-        self.records.update_close_token(unfinished.close_token);
         if unfinished.has_record {
-            self.records.write_recovery_close(context, &self.candidates, unfinished);
+            // A join needs only the closes, because this process knows its own votes.
+            if !context.shared.is_active {
+                self.records.write_recovery_close(context, &self.candidates, unfinished);
+            }
+            self.records.restore_refusal(context, &self.candidates, unfinished);
         } else {
             // It may still vote, as on an intent that its disk does not know, and it owes the intent an outcome.
             self.is_ingress = true;
@@ -250,8 +279,8 @@ impl Voting {
 
     /// Takes the intent out of the shard's counts, before it finishes or leaves memory.
     pub fn release_resources(&mut self, context: &mut Context) {
-        self.records.leave_log_epoch(context);
-        context.shared.unfinished.remove_intent(self.candidates.get_token());
+        self.records.leave_shard(context, &self.candidates);
+        self.termination.end_wait(context);
         // During recovery the node settles the charges of the intents that the store has an outcome of.
         if context.shared.is_active && self.candidates.has_charge() {
             let key = context.header.key;
@@ -295,21 +324,9 @@ impl Voting {
         self.exchange.match_messages(context, &self.candidates, &mut self.records)
     }
 
-    /// Returns the token of the first request, or else of a call that has closed the intent without one.
-    fn find_first_token(&self) -> Option<TokenId> {
-        self.candidates.find_first_token().or(self.records.get_close_token())
-    }
-
     /// Adds what this executor knows of the request that landed to `outcome`, which may come from a block alone.
     pub fn complete_outcome(&self, outcome: &mut Outcome) {
-        let OutcomeStatus::Submitted { signature } = outcome.status else {
-            if let Some(request) = self.candidates.list_summaries().first().filter(|_| outcome.details.token.is_none())
-            {
-                outcome.details.metadata = request.metadata.clone();
-            }
-            outcome.details.token = outcome.details.token.or_else(|| self.find_first_token());
-            return;
-        };
+        let OutcomeStatus::Submitted { signature } = outcome.status else { return };
         let report = self.exchange.find_landing_report(&self.candidates);
         let has_signature =
             |candidate: &&Candidate| candidate.get_transaction().is_some_and(|built| built.signature == signature);
@@ -349,7 +366,7 @@ impl Voting {
     /// Counts and sends this executor's record once it is synced. A close after the deadline goes only to initiators.
     pub fn release_synced_record(&mut self, context: &mut Context) {
         let Some((record, previous_round_count)) = self.records.take_synced_record(context) else { return };
-        if context.is_open() && !self.records.send_close(context, context.shared.cluster.peers, false) {
+        if context.is_open() && !self.records.send_close(context, context.shared.cluster.peers) {
             if std::mem::take(&mut self.is_sequencer) {
                 let (peers, own_index) = (context.shared.cluster.peers, context.shared.cluster.get_own_index());
                 self.records.send_records(context, peers, ExecutorSet::from_index(own_index));
@@ -358,8 +375,8 @@ impl Voting {
         }
     }
 
-    /// Takes every step that the records allow. Returns false if this executor has no part left in the intent.
-    pub fn advance_state(&mut self, context: &mut Context, has_clients: bool) -> bool {
+    /// Takes every step that the records allow. `is_proven` says whether they prove a refusal. Returns false if this executor has no part left in the intent.
+    pub fn advance_state(&mut self, context: &mut Context, has_clients: bool, is_proven: bool) -> bool {
         if self.certificate.is_none()
             && let Some(certificate) = self.get_tally().find_certificate(&context.shared.cluster.quorums)
         {
@@ -382,7 +399,9 @@ impl Voting {
         // The block finishes a landed intent, usually before anything that follows the deadline has an effect.
         let delay_us = if has_landed && !has_clients { LANDED_DEADLINE_DELAY_US } else { 0 };
         context.header.timers.set(Timer::Deadline, context.get_deadline_us().saturating_add(delay_us));
-        let is_expired = !context.is_open();
+        let cannot_land =
+            (is_proven || self.termination.is_proven_by_peer()) && context.header.kind != IntentKind::DryRun;
+        let is_expired = !context.is_open() || cannot_land;
         // The build plan starts it again if the build stays deferred.
         context.header.timers.stop(Timer::BackupBuild);
         if !is_expired && !has_landed {
@@ -404,13 +423,11 @@ impl Voting {
             self.query_outcome(context);
         }
         let own_index = context.shared.cluster.get_own_index();
-        if !self.termination.answer_initiators(context, &self.records)
-            && is_expired
-            && self.records.can_write(own_index)
-        {
+        let owes_close = !self.termination.answer_initiators(context, &mut self.records) && is_expired;
+        if (owes_close || cannot_land) && self.records.can_write(own_index) {
             self.records.write_close(context, &self.candidates, self.choose_close_reason());
         }
-        !is_expired || self.terminate_intent(context, has_clients, has_landed)
+        !is_expired || self.terminate_intent(context, has_clients, has_landed, is_proven)
     }
 
     /// Releases the reservation of votes that the peers' closes keep out of every certificate. The refusal may take until
@@ -509,9 +526,16 @@ impl Voting {
     }
 
     /// Terminates an expired intent once that falls to this executor. Returns false if it never will.
-    fn terminate_intent(&mut self, context: &mut Context, has_clients: bool, has_landed: bool) -> bool {
+    fn terminate_intent(
+        &mut self,
+        context: &mut Context,
+        has_clients: bool,
+        has_landed: bool,
+        is_proven: bool,
+    ) -> bool {
         let is_due = if (self.is_ingress || has_clients) && !has_landed {
             match self.get_certificate() {
+                _ if is_proven => true,
                 // Certified bytes can land until they expire, so no earlier close could prove a refusal.
                 Some(certificate) => context.poll_block(certificate.version.expiry_slot),
                 None if self.arrival_reason.is_some() => true,
@@ -525,9 +549,14 @@ impl Voting {
             }
             is_due
         };
-        if is_due {
+        if is_proven && (is_due || self.termination.has_started()) {
+            let value = self.termination.agree_on_refusal(context, &self.candidates, &mut self.records);
+            self.final_refusal = value.map(Box::new);
+        } else if is_due {
             let reason = self.choose_close_reason();
             self.termination.collect_closes(context, &self.candidates, &mut self.records, reason);
+        } else {
+            self.termination.end_wait(context);
         }
         true
     }
@@ -553,28 +582,25 @@ impl Voting {
         }
     }
 
+    /// Returns the best cause that a close names.
+    fn find_reported_reason(&self) -> Option<RefusalReason> {
+        let tally = self.get_tally();
+        find_specific_reason(tally.get_closed().iter().filter_map(|author| Some(tally.get_close(author)?.reason)))
+    }
+
     /// An executor that knows no cause repeats a peer's, so that most refusals have a quorum of equal reasons.
     fn choose_close_reason(&self) -> RefusalReason {
         let awaits_slot = self.candidates.as_slice().first().is_some_and(Candidate::is_awaiting_slot);
         (self.find_voting_reason().or(self.candidates.find_refusal()).or(self.arrival_reason))
             .or(awaits_slot.then_some(RefusalReason::PinUnavailable))
-            .or_else(|| refusal_reason::find_specific_reason(self.get_tally()))
+            .or_else(|| self.find_reported_reason())
             .unwrap_or(RefusalReason::QuorumTimeout)
     }
 
     /// Names the cause of a dry run's refusal, which only its ingress reports.
     pub fn choose_dry_run_reason(&self) -> RefusalReason {
-        let reason = self.find_voting_reason().or_else(|| refusal_reason::find_specific_reason(self.get_tally()));
+        let reason = self.find_voting_reason().or_else(|| self.find_reported_reason());
         reason.unwrap_or_else(|| self.choose_close_reason())
-    }
-
-    /// Returns the reason of a proven refusal once no further close is expected. Meanwhile it adds this executor's.
-    pub fn poll_refusal_reason(&mut self, context: &mut Context) -> Option<RefusalReason> {
-        let reason = refusal_reason::poll_refusal_reason(context, self.get_tally(), self.is_initiator());
-        if reason.is_none() && self.records.can_write(context.shared.cluster.get_own_index()) {
-            self.records.write_close(context, &self.candidates, self.choose_close_reason());
-        }
-        reason
     }
 
     /// Returns the answer to a dry run that has a certificate.

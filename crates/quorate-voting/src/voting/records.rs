@@ -1,10 +1,14 @@
 //! The records about one intent: the peers' as they arrive, and this executor's on its way through the log.
 
-use quorate_rules::{Close, LogSequence, Record, Tally, UnsyncedRecord, Version, Vote};
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, Slot, TokenId};
-use quorate_wire::{Cluster, LogRecord, Message, UnfinishedIntent};
+use quorate_rules::{
+    Close, LogSequence, MemberState, Proposal, Record, RefusalState, RefusedRequest, Tally, UnsyncedRecord, Version,
+    Vote,
+};
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, Slot};
+use quorate_wire::{CloseQuery, Cluster, LogRecord, Message, UnfinishedIntent};
 
 use super::candidates::Candidates;
+use super::closing::Closing;
 use crate::Event;
 use crate::context::Context;
 
@@ -19,8 +23,7 @@ pub struct Records {
     log_epoch: Option<u64>,
     /// The sequence of the first such record.
     first_sequence: Option<LogSequence>,
-    /// The token that this executor's close names: that of a logged request, a client's call or a peer's close.
-    close_token: Option<TokenId>,
+    closing: Option<Box<Closing>>,
 }
 
 impl Records {
@@ -32,12 +35,13 @@ impl Records {
         self.arrival_times_us[author]
     }
 
-    pub fn get_close_token(&self) -> Option<TokenId> {
-        self.close_token
+    pub fn get_refusal_state(&self) -> Option<&RefusalState> {
+        self.closing.as_ref()?.get_state()
     }
 
-    pub fn update_close_token(&mut self, token: Option<TokenId>) {
-        self.close_token = self.close_token.or(token);
+    /// Keeps `request` for a refusal that no known request explains.
+    pub fn merge_refused_request(&mut self, request: &RefusedRequest) {
+        self.closing.get_or_insert_default().merge_request(request);
     }
 
     pub fn has_own_record(&self) -> bool {
@@ -163,12 +167,9 @@ impl Records {
     }
 
     fn append_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) -> LogSequence {
-        if record.close.is_some() {
-            let request_token = candidates.find_first_token();
-            self.close_token = request_token.or(self.close_token);
-            if let (None, Some(token)) = (request_token, self.close_token) {
-                context.append_log(LogRecord::CloseToken(context.header.key, token));
-            }
+        if record.close.is_some() && self.get_refusal_state().is_none() {
+            let (earliest_block, request) = (context.shared.followed_block, candidates.find_first_request());
+            self.merge_refusal_state(context, candidates, &RefusalState { earliest_block, request, accepted: None });
         }
         if candidates.has_charge() {
             let terms = context.header.get_terms();
@@ -183,10 +184,29 @@ impl Records {
             terms: context.header.get_terms(),
             record,
             requests: candidates.list_summaries(),
+            refusal: self.get_refusal_state().cloned().map(Box::new),
         })
     }
 
-    pub fn leave_log_epoch(&mut self, context: &mut Context) {
+    /// Returns whether the state has changed. The caller must then append a closed record.
+    fn merge_refusal_state(&mut self, context: &mut Context, candidates: &Candidates, state: &RefusalState) -> bool {
+        if self.get_refusal_state().is_none() {
+            context.shared.unfinished.unassign_intent(candidates.get_token());
+        }
+        self.closing.get_or_insert_default().merge_state(context, state)
+    }
+
+    /// Takes the intent out of the shard's counts.
+    pub fn leave_shard(&mut self, context: &mut Context, candidates: &Candidates) {
+        self.leave_log_epoch(context);
+        context.shared.unfinished.total_count -= 1;
+        match &self.closing {
+            Some(closing) if closing.get_state().is_some() => closing.leave_shard(context),
+            _ => context.shared.unfinished.unassign_intent(candidates.get_token()),
+        }
+    }
+
+    fn leave_log_epoch(&mut self, context: &mut Context) {
         if let Some(epoch) = self.log_epoch.take() {
             context.shared.epoch_intent_counts[epoch as usize % 2] -= 1;
         }
@@ -221,11 +241,32 @@ impl Records {
     }
 
     pub fn write_close(&mut self, context: &mut Context, candidates: &Candidates, reason: RefusalReason) {
-        self.write_record(
-            context,
-            candidates,
-            self.tally.get_record(context.shared.cluster.get_own_index()).with_close(reason),
-        );
+        let record = self.get_own_record(context.shared.cluster.get_own_index());
+        self.write_record(context, candidates, record.with_close(reason));
+    }
+
+    /// Logs the acceptance of `proposal` if the rules permit it.
+    pub fn accept_proposal(&mut self, context: &mut Context, candidates: &Candidates, proposal: &Proposal) {
+        if self.closing.as_mut().is_some_and(|closing| closing.accept_proposal(context, proposal)) {
+            self.append_record(context, candidates, self.get_own_record(context.shared.cluster.get_own_index()));
+        }
+    }
+
+    /// Takes over the close of an earlier process or of a source, with the value that it has accepted.
+    pub fn restore_refusal(&mut self, context: &mut Context, candidates: &Candidates, unfinished: &UnfinishedIntent) {
+        if unfinished.refusal.as_ref().is_some_and(|state| self.merge_refusal_state(context, candidates, state)) {
+            self.write_close(
+                context,
+                candidates,
+                unfinished.close.map_or(RefusalReason::QuorumTimeout, |close| close.reason),
+            );
+        }
+    }
+
+    /// Returns what this executor says in its view, if it is a synced member and its close is synced.
+    pub fn find_member_state(&mut self, context: &Context) -> Option<MemberState> {
+        let close = self.tally.get_close(context.shared.cluster.get_own_index())?;
+        self.closing.as_mut()?.find_member_state(context, close.reason)
     }
 
     /// Closes the intent during recovery, with every earlier vote of this executor unknown.
@@ -274,14 +315,33 @@ impl Records {
         }
     }
 
-    /// Sends this executor's close, if that is synced. Returns whether it is.
-    pub fn send_close(&self, context: &mut Context, receivers: ExecutorSet, needs_reply: bool) -> bool {
+    /// Sends this executor's close, if that and any acceptance are synced. Returns whether they are.
+    pub fn send_close(&mut self, context: &mut Context, receivers: ExecutorSet) -> bool {
+        self.closing.as_ref().is_some_and(|closing| closing.is_synced(context))
+            && self.send_close_message(context, receivers, None)
+    }
+
+    /// Sends this executor's synced close, and asks for those of `receivers`.
+    pub fn query_closes(&mut self, context: &mut Context, receivers: ExecutorSet, is_proven: bool) {
+        if let Some(closing) = self.closing.as_ref().filter(|_| !receivers.is_empty()) {
+            let query = CloseQuery { is_proven, request: closing.get_request().clone() };
+            self.send_close_message(context, receivers, Some(Box::new(query)));
+        }
+    }
+
+    fn send_close_message(
+        &mut self,
+        context: &mut Context,
+        receivers: ExecutorSet,
+        query: Option<Box<CloseQuery>>,
+    ) -> bool {
         let own_index = context.shared.cluster.get_own_index();
         let Some(close) = self.tally.get_close(own_index) else { return false };
         let (terms, round_count) = (context.header.get_terms(), self.tally.get_round_count(own_index) as u8);
-        let (followed_slot, token) = (context.shared.coverage.followed_slot, self.close_token);
+        let member_state = self.find_member_state(context).map(|state| Box::new((context.shared.view_id, state)));
+        let followed_slot = context.shared.coverage.followed_slot;
         context
-            .send_message(receivers, Message::Close { terms, round_count, close, followed_slot, needs_reply, token });
+            .send_message(receivers, Message::Close { terms, round_count, close, followed_slot, member_state, query });
         true
     }
 }

@@ -1,14 +1,17 @@
 //! How an intent that has passed its deadline gets its outcome, for less than a landing costs.
 //!
 //! Most executors do nothing at the deadline, because a block or a peer will tell them the outcome. One of them, the
-//! initiator, closes the intent, asks the others for their closes, and announces the refusal that those prove. That is
-//! the ingress or, some slots after the bytes have expired, any executor with a record. A close names the slot that its
-//! sender has followed, so if bytes may have a certificate, the initiator asks after their expiry. Initiators take turns
-//! from the shard's termination queue, which yields to the builds.
+//! initiator, closes the intent and asks the others for their closes. Once those prove a refusal, its [`Prover`] makes the
+//! members agree on it. The initiator is the ingress or, some slots after the bytes have expired, any executor with a
+//! record. A close names the slot that its sender has followed, so if bytes may have a certificate, the initiator asks after
+//! their expiry. Initiators take turns from the shard's termination queue, which yields to the builds.
 
+use quorate_rules::{MemberState, RefusalValue, ViewId};
 use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
+use quorate_wire::Message;
 
 use super::candidates::Candidates;
+use super::prover::Prover;
 use super::records::Records;
 use crate::context::Context;
 use crate::retry_budget::Urgency;
@@ -38,6 +41,9 @@ pub struct Termination {
     asked: ExecutorSet,
     /// This executor's followed slot when it last asked.
     asked_slot: Slot,
+    /// A peer has a refusal proof.
+    is_proven_by_peer: bool,
+    prover: Option<Box<Prover>>,
 }
 
 impl Termination {
@@ -45,16 +51,53 @@ impl Termination {
         self.step != Step::Passive
     }
 
-    /// Returns whether some peer relies on this executor to announce a refusal.
-    pub fn has_asked_peers(&self) -> bool {
-        !self.asked.is_empty()
+    pub fn is_proven_by_peer(&self) -> bool {
+        self.is_proven_by_peer
+    }
+
+    /// Returns the prover of the present view. After a change of the view, the intent waits for another turn.
+    fn open_prover(&mut self, context: &mut Context) -> &mut Prover {
+        if let Some(mut prover) = self.prover.take_if(|prover| prover.get_view() != context.shared.view_id) {
+            prover.end_wait(context);
+            if self.step != Step::Queued {
+                self.step = Step::Passive;
+            }
+        }
+        self.prover.get_or_insert_with(|| Box::new(Prover::new(context)))
+    }
+
+    pub fn merge_member_state(
+        &mut self,
+        context: &mut Context,
+        member: ExecutorIndex,
+        view: ViewId,
+        state: MemberState,
+    ) {
+        self.open_prover(context).merge_state(member, view, state);
+    }
+
+    /// Withdraws the report that a proven refusal waits for members.
+    pub fn end_wait(&mut self, context: &mut Context) {
+        if let Some(prover) = &mut self.prover {
+            prover.end_wait(context);
+        }
+    }
+
+    /// Tells the peers that have asked for this executor's close that it is past the retention.
+    pub fn send_abstention(&mut self, context: &mut Context) {
+        let receivers = std::mem::take(&mut self.initiators);
+        if context.shared.membership.is_synced {
+            let (key, view) = (context.header.key, Box::new(context.shared.view_id));
+            context.send_message(receivers, Message::Abstention { key, view });
+        }
     }
 
     /// Notes that `peer` terminates the intent, and leaves it time for that.
-    pub fn add_initiator(&mut self, context: &mut Context, peer: ExecutorIndex) {
+    pub fn add_initiator(&mut self, context: &mut Context, peer: ExecutorIndex, is_proven: bool) {
         self.initiators.insert(peer);
+        self.is_proven_by_peer |= is_proven;
         if self.step == Step::Passive {
-            let round_trips_us = 2 * context.shared.cluster.max_round_trip_us + context.compute_reply_timeout_us();
+            let round_trips_us = 3 * context.shared.cluster.max_round_trip_us + context.compute_reply_timeout_us();
             context.header.timers.set(Timer::Termination, context.now_us + round_trips_us);
         }
     }
@@ -83,15 +126,32 @@ impl Termination {
     }
 
     /// Sends this executor's close to the peers that have asked for it. Returns false if there is none yet.
-    pub fn answer_initiators(&mut self, context: &mut Context, records: &Records) -> bool {
-        let is_answered = self.initiators.is_empty() || records.send_close(context, self.initiators, false);
+    pub fn answer_initiators(&mut self, context: &mut Context, records: &mut Records) -> bool {
+        let is_answered = self.initiators.is_empty() || records.send_close(context, self.initiators);
         if is_answered {
             self.initiators = ExecutorSet::EMPTY;
         }
         is_answered
     }
 
-    /// Takes the initiator's next step. `reason` is for this executor's own close.
+    /// Takes the initiator's next step once the records prove a refusal. Returns its value when that is final.
+    pub fn agree_on_refusal(
+        &mut self,
+        context: &mut Context,
+        candidates: &Candidates,
+        records: &mut Records,
+    ) -> Option<RefusalValue> {
+        self.open_prover(context);
+        if self.step == Step::Passive {
+            self.step = Step::Queued;
+            context.shared.termination_queue.push_back(context.index);
+        }
+        let has_close = records.get_tally().get_closed().contains(context.shared.cluster.get_own_index());
+        let prover = self.prover.as_mut().filter(|_| has_close && self.step != Step::Queued)?;
+        prover.advance_state(context, candidates, records)
+    }
+
+    /// Takes the initiator's next step toward a proof. `reason` is for this executor's own close.
     pub fn collect_closes(
         &mut self,
         context: &mut Context,
@@ -99,6 +159,7 @@ impl Termination {
         records: &mut Records,
         reason: RefusalReason,
     ) {
+        self.end_wait(context);
         let tally = records.get_tally();
         let (closed, expiry_slot) = (tally.get_closed(), tally.find_expiry_slot(&context.shared.cluster.quorums));
         let receivers = context.get_reachable_peers() - expiry_slot.map_or(closed, |slot| tally.find_followers(slot));
@@ -118,7 +179,9 @@ impl Termination {
             Step::Closing if closed.contains(context.shared.cluster.get_own_index()) => {
                 let repeated = if is_first_after_expiry { ExecutorSet::EMPTY } else { receivers & self.asked };
                 let may_repeat = context.try_take_tokens(repeated.len(), Urgency::Low);
-                records.send_close(context, if may_repeat { receivers } else { receivers - repeated }, true);
+                let asked = if may_repeat { receivers } else { receivers - repeated };
+                records.query_closes(context, asked, false);
+                self.open_prover(context).expect_closes(asked);
                 if repeated.is_empty() && !receivers.is_empty() {
                     context.header.restart_backoff();
                 }

@@ -2,15 +2,18 @@
 
 use std::num::{NonZeroU32, NonZeroU64};
 
-use quorate_rules::{FeePayerReport, Incarnation, Incarnations, IntentKind, Record};
+use quorate_rules::{
+    FeePayerReport, Incarnation, Incarnations, IntentKind, MemberState, Proposal, Record, RefusalState, RefusalValue,
+    RefusedRequest, ViewId,
+};
 use quorate_types::{
-    ActionHash, Budget, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails,
-    OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Resource, Signature, TokenId,
+    ActionHash, BlockTime, Budget, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome,
+    OutcomeDetails, OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Resource, Signature, TokenId,
 };
 use quorate_wire::{
-    CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Frame, HeaderCodec, Heartbeat, HeartbeatExtension,
-    IntentTerms, LandingReport, LogPosition, LogRecord, Message, PersistentState, Phase, RequestSummary,
-    SpendingReport, StopIds, StorePosition, VoteCheck, decode_frame, encode_value,
+    CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, CloseQuery, Counter, Frame, HeaderCodec, Heartbeat,
+    HeartbeatExtension, IntentTerms, LandingReport, LogPosition, LogRecord, Message, PersistentState, Phase,
+    RequestSummary, SpendingReport, StopIds, StorePosition, VoteCheck, decode_frame, encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -68,6 +71,16 @@ fn create_record() -> Record {
 
 const STOP_IDS: StopIds = [Some(26), None, None, None, None, None, None];
 
+fn create_proposal() -> Proposal {
+    let Request { pinned_slot, token, metadata, .. } = create_request();
+    let value = RefusalValue {
+        reason: RefusalReason::Collision,
+        block: BlockTime { slot: 299, time_ms: DEADLINE_MS },
+        request: RefusedRequest { pinned_slot: Some(pinned_slot), token, metadata },
+    };
+    Proposal { view: ViewId::new(3, ExecutorSet(0b111), &INCARNATIONS), abstainer_count: 1, value }
+}
+
 fn create_summary() -> RequestSummary {
     RequestSummary {
         token: create_outcome().details.token,
@@ -108,9 +121,11 @@ pub fn list_frames() -> Vec<Frame> {
             round_count: 2,
             close: create_record().close.unwrap(),
             followed_slot: 6,
-            needs_reply: true,
-            token: create_outcome().details.token,
+            member_state: Some(Box::new((create_proposal().view, MemberState::Draft(create_proposal().value)))),
+            query: Some(Box::new(CloseQuery { is_proven: true, request: create_proposal().value.request })),
         },
+        Message::Proposal { terms: TERMS, proposal: Box::new(create_proposal()) },
+        Message::Abstention { key, view: Box::new(create_proposal().view) },
         Message::AcknowledgementRequest { key },
         Message::SendNotice { prefix },
         Message::ChargeNotice { terms: TERMS, request: Box::new(create_summary()) },
@@ -146,7 +161,7 @@ pub fn list_frames() -> Vec<Frame> {
         .collect()
 }
 
-fn list_log_records() -> [LogRecord; 11] {
+fn list_log_records() -> [LogRecord; 10] {
     let progress = PersistentState {
         incarnations: INCARNATIONS,
         log_position: LOG_POSITION,
@@ -158,7 +173,16 @@ fn list_log_records() -> [LogRecord; 11] {
     };
     let (token, mint) = (create_outcome().details.token, Resource::Mint([18; 32]));
     [
-        LogRecord::Intent { terms: TERMS, record: create_record(), requests: [create_summary()].into() },
+        LogRecord::Intent {
+            terms: TERMS,
+            record: create_record(),
+            requests: [create_summary()].into(),
+            refusal: Some(Box::new(RefusalState {
+                earliest_block: BlockTime { slot: 298, time_ms: DEADLINE_MS },
+                request: RefusedRequest::default(),
+                accepted: Some(create_proposal()),
+            })),
+        },
         LogRecord::Outcome(create_outcome()),
         LogRecord::Outcome(Outcome {
             status: OutcomeStatus::Refused { reason: RefusalReason::StalePin },
@@ -170,7 +194,6 @@ fn list_log_records() -> [LogRecord; 11] {
         LogRecord::UnconfirmedSpending([(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
         LogRecord::PresumedSpending(300, [(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
         LogRecord::SpendingPeriod(60),
-        LogRecord::CloseToken(KEY, TokenId::from_name("bot")),
         LogRecord::ReservationTime(KEY, 21),
     ]
 }

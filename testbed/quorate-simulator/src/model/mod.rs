@@ -5,12 +5,17 @@
 //! Across a restart there are two such views: with the new incarnation, and without anything that carries it.
 //! Time is abstracted too: a refusal proof at followed slot `s` is wrong if bytes that expire after `s` are certified.
 
+mod refusals;
 mod state;
+
+use std::fmt::Debug;
+use std::hash::Hash;
 
 use quorate_rules::{Quorums, Record, Tally, UnsyncedRecord};
 use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+pub use self::refusals::RefusalBounds;
 use self::state::{Ballot, RESTARTING, Recovery, State, VERSION_COUNT, create_version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +96,20 @@ struct VotingModel {
 }
 
 pub fn check_model(bounds: Bounds, thread_count: usize) -> ModelReport {
-    let model = VotingModel { bounds, quorums: Quorums::new(bounds.executor_count) };
+    explore_states(VotingModel { bounds, quorums: Quorums::new(bounds.executor_count) }, thread_count)
+}
+
+pub fn check_refusal_model(bounds: RefusalBounds, thread_count: usize) -> ModelReport {
+    explore_states(bounds, thread_count)
+}
+
+fn explore_states<M>(model: M, thread_count: usize) -> ModelReport
+where
+    M: Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+        + Send
+        + Sync
+        + 'static,
+{
     let properties = model.properties();
     let checker = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     let (invariants, situations): (Vec<_>, Vec<_>) =

@@ -1,6 +1,6 @@
 //! Fixed seeds of the random simulation and of the liveness study, and the model check within small bounds.
 
-use quorate_simulator::model::{Bounds, check_model};
+use quorate_simulator::model::{Bounds, RefusalBounds, check_model, check_refusal_model};
 use quorate_simulator::study::{Case, Measurement, Traffic};
 use quorate_simulator::{Hedging, run_seed};
 use rayon::prelude::*;
@@ -51,5 +51,12 @@ fn healthy_cluster_is_near_the_floor_with_about_one_copy() {
 fn model_holds_within_small_bounds() {
     for bounds in Bounds::SMALL {
         assert_eq!(check_model(bounds, 2).failures, [""; 0], "bounds={bounds:?}");
+    }
+}
+
+#[test]
+fn refusal_model_holds_within_small_bounds() {
+    for bounds in RefusalBounds::SMALL {
+        assert_eq!(check_refusal_model(bounds, 2).failures, [""; 0], "bounds={bounds:?}");
     }
 }

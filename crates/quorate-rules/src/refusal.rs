@@ -1,0 +1,221 @@
+//! How the members agree on one value for a refusal, without a leader.
+//!
+//! Each member sends one *draft* per view. A *prover* that has a refusal proof collects the state of every member, and
+//! proposes the highest accepted value, or else combines the drafts. The refusal is final once every member has synced that
+//! proposal in the same view. Every synced member then has the value, so every later view repeats it.
+//!
+//! A member that is past the retention *abstains*, and keeps no state. Provers of one view can therefore differ in their
+//! abstainers, and so in their values. A member accepts one value per view, and a final value has the most abstainers.
+
+use quorate_types::{
+    BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, RequestMetadata, Slot, TokenId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{EpochNumber, Incarnations};
+
+/// Each of these is known to whoever has the votes, and explains the other reasons. The last takes precedence.
+const VOTING_REASONS: [RefusalReason; 3] =
+    [RefusalReason::Collision, RefusalReason::DigestMismatch, RefusalReason::LedgerTimeout];
+
+/// Identifies an epoch with its members' incarnations. A later epoch or incarnation gives a greater value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ViewId {
+    epoch_number: EpochNumber,
+    /// The sums of the incarnations' fields, in their order. The nonces are random, so equal sums mean equal incarnations.
+    incarnation_sums: [u128; 3],
+}
+
+impl ViewId {
+    pub fn new(epoch_number: EpochNumber, members: ExecutorSet, incarnations: &Incarnations) -> Self {
+        let mut incarnation_sums = [0; 3];
+        for incarnation in members.iter().map(|member| incarnations.0[member]) {
+            let fields = [incarnation.slot, incarnation.counter, incarnation.nonce];
+            incarnation_sums.iter_mut().zip(fields).for_each(|(sum, field)| *sum += u128::from(field));
+        }
+        Self { epoch_number, incarnation_sums }
+    }
+}
+
+/// What a refusal keeps of a request. A settlement has only a token.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RefusedRequest {
+    pub pinned_slot: Option<Slot>,
+    pub token: Option<TokenId>,
+    pub metadata: RequestMetadata,
+}
+
+impl RefusedRequest {
+    /// Replaces this value by `other` only if that is a request and this is none, or only that has a token.
+    pub fn merge(&mut self, other: &Self) {
+        let compute_rank = |request: &Self| (request.pinned_slot.is_some(), request.token.is_some());
+        if compute_rank(other) > compute_rank(self) {
+            self.clone_from(other);
+        }
+    }
+}
+
+/// Everything that a refusal's outcome says beyond its key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RefusalValue {
+    pub reason: RefusalReason,
+    /// In a draft, the newest final block that the member knows.
+    pub block: BlockTime,
+    pub request: RefusedRequest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    pub view: ViewId,
+    /// How many members had abstained before the proposal.
+    pub abstainer_count: u8,
+    pub value: RefusalValue,
+}
+
+impl Proposal {
+    fn get_rank(&self) -> (ViewId, u8) {
+        (self.view, self.abstainer_count)
+    }
+}
+
+/// What the log holds of a closed intent beside its record. Recoveries and joins copy it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RefusalState {
+    /// No draft of this executor or of its sources names an earlier block, so no refusal that they have drafted does.
+    pub earliest_block: BlockTime,
+    pub request: RefusedRequest,
+    pub accepted: Option<Proposal>,
+}
+
+impl RefusalState {
+    /// Adds the state of an earlier process or of a source.
+    pub fn merge(&mut self, other: &Self) {
+        self.earliest_block = self.earliest_block.min(other.earliest_block);
+        self.request.merge(&other.request);
+        if other.accepted.as_ref().map(Proposal::get_rank) > self.accepted.as_ref().map(Proposal::get_rank) {
+            self.accepted.clone_from(&other.accepted);
+        }
+    }
+
+    /// Accepts `proposal` if a member in `view` may. Returns whether the state has changed, and so needs a sync.
+    pub fn accept_proposal(&mut self, view: ViewId, proposal: &Proposal) -> bool {
+        let is_successor = |accepted: &Proposal| {
+            accepted.get_rank() < proposal.get_rank() && (accepted.view < view || accepted.value == proposal.value)
+        };
+        let is_accepted = proposal.view == view && self.accepted.as_ref().is_none_or(is_successor);
+        if is_accepted {
+            self.accepted = Some(proposal.clone());
+        }
+        is_accepted
+    }
+}
+
+/// What a synced member says in one view. It goes through these variants in order, and may omit any.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum MemberState {
+    /// It has closed the intent, and has accepted nothing. The value is fixed for the view.
+    Draft(RefusalValue),
+    /// It has closed the intent, and has synced this proposal, which may be of an earlier view.
+    Accepted(Proposal),
+    Abstained,
+}
+
+impl MemberState {
+    fn get_order(&self) -> (u8, Option<(ViewId, u8)>) {
+        match self {
+            Self::Draft(_) => (0, None),
+            Self::Accepted(proposal) => (1, Some(proposal.get_rank())),
+            Self::Abstained => (2, None),
+        }
+    }
+}
+
+/// What a prover does next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ProverStep {
+    /// It needs the states of these members.
+    Collect(ExecutorSet),
+    /// These members have yet to accept the proposal.
+    Propose(Proposal, ExecutorSet),
+    Final(RefusalValue),
+    /// Every member is past the retention.
+    Abandon,
+}
+
+/// The newest state of each member in one view, as a prover knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct MemberStates {
+    view: ViewId,
+    members: ExecutorSet,
+    states: [Option<MemberState>; MAX_EXECUTOR_COUNT],
+}
+
+impl MemberStates {
+    pub fn new(view: ViewId, members: ExecutorSet) -> Self {
+        Self { view, members, states: Default::default() }
+    }
+
+    pub fn get_view(&self) -> ViewId {
+        self.view
+    }
+
+    /// Ignores a state of another view, and one that `member` has left.
+    pub fn merge_state(&mut self, member: ExecutorIndex, view: ViewId, state: MemberState) {
+        let is_newer = self.states[member].as_ref().is_none_or(|known| known.get_order() < state.get_order());
+        if view == self.view && self.members.contains(member) && is_newer {
+            self.states[member] = Some(state);
+        }
+    }
+
+    /// The caller must have a [refusal proof](crate::Tally::has_refusal_proof) before it proposes.
+    pub fn find_step(&self) -> ProverStep {
+        let missing = self.members.filter(|member| self.states[member].is_none());
+        if !missing.is_empty() {
+            return ProverStep::Collect(missing);
+        }
+        let acceptors = self.members.filter(|member| self.states[member] != Some(MemberState::Abstained));
+        let get_accepted = |member: ExecutorIndex| match &self.states[member] {
+            Some(MemberState::Accepted(proposal)) => Some(proposal),
+            _ => None,
+        };
+        let highest = acceptors.iter().filter_map(get_accepted).max_by_key(|proposal| proposal.get_rank());
+        let Some(value) = highest.map(|proposal| proposal.value.clone()).or_else(|| self.combine_drafts()) else {
+            return ProverStep::Abandon;
+        };
+        let proposal = Proposal { view: self.view, abstainer_count: (self.members - acceptors).len() as u8, value };
+        let has_accepted = |member| {
+            get_accepted(member).is_some_and(|own| own.get_rank() >= proposal.get_rank() && own.value == proposal.value)
+        };
+        match acceptors - acceptors.filter(has_accepted) {
+            ExecutorSet::EMPTY => ProverStep::Final(proposal.value),
+            awaited => ProverStep::Propose(proposal, awaited),
+        }
+    }
+
+    /// Takes the latest block, the best reason, and the request of the first member that has one.
+    fn combine_drafts(&self) -> Option<RefusalValue> {
+        let drafts = self.states.iter().filter_map(|state| match state {
+            Some(MemberState::Draft(draft)) => Some(draft),
+            _ => None,
+        });
+        let block = drafts.clone().map(|draft| draft.block).max()?;
+        let reasons = drafts.clone().map(|draft| draft.reason);
+        let has_majority = |&reason: &RefusalReason| {
+            2 * reasons.clone().filter(|&other| other == reason).count() > self.members.len()
+                && reason != RefusalReason::QuorumTimeout
+        };
+        let reason = reasons.clone().find(has_majority).or_else(|| find_specific_reason(reasons.clone()));
+        let mut request = RefusedRequest::default();
+        drafts.for_each(|draft| request.merge(&draft.request));
+        Some(RefusalValue { reason: reason.unwrap_or(RefusalReason::QuorumTimeout), block, request })
+    }
+}
+
+/// Returns the best of `reasons` other than a timeout, which is also what an executor gives that knows no cause.
+pub fn find_specific_reason(reasons: impl Iterator<Item = RefusalReason> + Clone) -> Option<RefusalReason> {
+    reasons.clone().filter(|&reason| reason != RefusalReason::QuorumTimeout).max_by_key(|&reason| {
+        // The stop of a minority refuses nothing by itself.
+        let rank = (VOTING_REASONS.iter().position(|&other| other == reason), reason != RefusalReason::Stopped);
+        (rank, reasons.clone().filter(|&other| other == reason).count(), reason)
+    })
+}
