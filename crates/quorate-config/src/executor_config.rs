@@ -110,6 +110,14 @@ impl ExecutorConfig {
         self.topology.find_executor(&self.name).expect("new() found the name in the topology")
     }
 
+    pub fn create_cluster(&self) -> quorate_wire::Cluster {
+        let mut cluster = self.settings.create_cluster(&self.topology, self.get_own_index());
+        if let LedgerConfig::Solana(_) = self.ledger {
+            cluster.settings.fence_slots = crate::ledger::SOLANA_FENCE_SLOTS;
+        }
+        cluster
+    }
+
     pub fn get_region_name(&self, executor: ExecutorIndex) -> &str {
         self.topology.get_region_name(self.topology.get_region_index(executor))
     }

@@ -20,6 +20,8 @@ const SOLANA_MAX_BLOCKHASH_AGE: u64 = 151;
 const SOLANA_SLOT_MS: u64 = 200;
 /// A pin may be eight blocks old, a window of 2 s takes ten, and each leader that drops a transaction has four more.
 const SOLANA_LIFETIME_SLOTS: u64 = 32;
+/// Twice the 32 blocks that finality takes under Tower BFT.
+pub(crate) const SOLANA_FENCE_SLOTS: u64 = 64;
 const MAX_WATCHED_ACCOUNT_COUNT: usize = 99;
 const MAX_PRICE_ACCOUNT_COUNT: usize = 128;
 /// With 200 ms slots, a lower rate leaves too little for the polls and for catching up.

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::error::{ConfigError, check_range};
 use crate::topology::Topology;
 
+/// The block scanner may be this far behind the state feed, whichever is more, before votes wait for it.
+const MIN_FENCE_SLOTS: u64 = 8;
+const MIN_FENCE_MS: u64 = 1_600;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
@@ -72,6 +76,7 @@ impl Settings {
             peer_delays_us: indexes().map(list_delays_us).collect(),
             ledger_delays_us: indexes().map(|index| to_us(topology.get_ledger_delay_ms(index))).collect(),
             lifetime_slots: self.lifetime_slots,
+            fence_slots: MIN_FENCE_SLOTS.max(MIN_FENCE_MS.div_ceil(self.slot_ms)),
             vote_timeout_us: self.vote_timeout_ms * 1000,
             suspicion_timeout_us: self.suspicion_timeout_ms * 1000,
         })

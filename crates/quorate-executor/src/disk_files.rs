@@ -75,7 +75,6 @@ impl DiskFiles {
         directory.claim_location()?;
         let is_formatted = directory.get_state() == DirectoryState::Formatted;
         let replay = replay_log(records, is_formatted, store.get_count());
-        let replay = Replay { has_disk_moved, ..replay };
         store.import(&replay.outcomes)?;
         Ok((Self { log, store, fingerprints }, replay))
     }

@@ -221,7 +221,10 @@ impl Engine for ExecutorEngine {
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
-        let result = futures::executor::block_on(self.node.set_stopped(is_stopped));
+        let result = match is_stopped {
+            true => futures::executor::block_on(self.node.stop(None)).map(drop),
+            false => futures::executor::block_on(self.node.resume()),
+        };
         self.state_sender.send_modify(|state| state.is_stopped = self.node.get_driver().disk.stop.is_applied());
         result
     }

@@ -104,7 +104,13 @@ impl HealthPublisher {
             has_disabled_strategy: driver.configuration.has_disabled_strategy(),
             has_ledger_errors: !report.errors.is_empty(),
             is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),
-            has_funded_fee_payer: report.fee_payer_balances.keys().any(|key| report.is_funded(key) == Some(true)),
+            is_record_payer_unfunded: report.lacks_record_fee(&driver.record_signer.get_address()),
+            has_funded_fee_payer: driver
+                .builder
+                .load()
+                .get_fee_payer_addresses()
+                .iter()
+                .any(|key| report.is_funded(key) == Some(true)),
             has_separate_send_path: driver.ledger.lacks_receipts(),
             accepts_submissions: report.link.accepts_submissions,
             ledger_round_trip_us: report.link.round_trip_us.map(|time_us| time_us.max(probe_round_trip_us)),

@@ -9,4 +9,6 @@ mod tracker;
 
 pub use document_gossip::{DocumentEffect, DocumentGossip};
 pub use health::{HealthInput, HealthMonitor, IntentCounts, MemberHealth, evaluate_health};
-pub use tracker::{CLOCK_TOLERANCE_US, Effect, LocalStatus, MAX_LEASE_US, MembershipTracker, PeerStatus, RecoveryWait};
+pub use tracker::{
+    CLOCK_TOLERANCE_US, Effect, LocalStatus, MAX_LEASE_US, MembershipTracker, PeerStatus, RecoveryStage, RecoveryWait,
+};

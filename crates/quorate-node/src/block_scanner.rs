@@ -63,7 +63,7 @@ impl<D: Driver> Node<D> {
         let (mut unknown, mut digest) = (self.create_shard_batches(), 0_u64);
         let fee_payers = self.get_fee_payers();
         let mut entries = entries.filter(|entry| fee_payers.watched.contains(&entry.fee_payer)).peekable();
-        let (mut batch, mut unvoted_key) = (Vec::new(), None);
+        let mut batch = Vec::new();
         while entries.peek().is_some() {
             batch.clear();
             batch.extend(entries.by_ref().take(PREFETCH_BATCH_COUNT).map(BlockEntry::to_landing));
@@ -76,11 +76,8 @@ impl<D: Driver> Node<D> {
                         self.import_inherited_outcomes(&[landing.to_outcome(block)]).await;
                     }
                     None => unknown.push(landing.key.to_prefix(), *landing),
-                    Some(outcome) if outcome.get_signature() == Some(&landing.signature) => {
-                        unvoted_key = unvoted_key.max(outcome.action_hash.is_none().then_some(landing.key));
-                    }
+                    Some(outcome) if outcome.get_signature() == Some(&landing.signature) => {}
                     Some(_) => {
-                        unvoted_key = unvoted_key.max(Some(landing.key));
                         self.driver.send_to_router(&mut vec![RouterInput::Event(landing.key, Event::Contradiction)])
                     }
                 }
@@ -92,18 +89,15 @@ impl<D: Driver> Node<D> {
             self.pass_landings(block, &mut unknown).await;
         }
         for landing in unknown.iter_mut().flat_map(|(_, landings)| &*landings) {
-            if Some(landing.key) > unvoted_key
-                && let Ok(Some(outcome)) = self.driver.read_outcome(landing.key).await
-                && (outcome.action_hash.is_none() || outcome.get_signature() != Some(&landing.signature))
+            if self
+                .driver
+                .read_outcome(landing.key)
+                .await
+                .is_ok_and(|stored| stored.is_some_and(|outcome| outcome.action_hash.is_none()))
             {
-                unvoted_key = Some(landing.key);
-            }
-        }
-        if let Some(key) = unvoted_key {
-            if has_unknown {
                 self.record_incomplete_outcomes(start_sequence);
+                break;
             }
-            self.driver.send_to_router(&mut vec![RouterInput::UnvotedLanding((block.slot, key))]);
         }
         (has_unknown, digest)
     }

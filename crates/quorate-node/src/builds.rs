@@ -69,11 +69,14 @@ impl<D: Driver> Node<D> {
         }
         // The builder measures a pin's age against the feed, which may itself be behind the ledger.
         let oldest_slot = self.ledger_slot.load(Ordering::Relaxed).saturating_sub(self.settings.max_pin_age_slots);
+        let max_pin_slot = self.max_pin_slot.load(Ordering::Acquire);
         let mut results = self.driver.build_transactions(requests);
         let fee_payers = self.fee_payers.load();
         for (result, request) in results.iter_mut().zip(requests) {
             if request.pinned_slot < oldest_slot {
                 *result = Err(BuildError::Refused(RefusalReason::StalePin));
+            } else if request.pinned_slot > max_pin_slot {
+                *result = Err(BuildError::SlotUnavailable);
             } else if result.as_ref().is_ok_and(|built| !fee_payers.usable.contains(&built.fee_payer)) {
                 *result = Err(BuildError::Refused(RefusalReason::FeePayerPending));
             }

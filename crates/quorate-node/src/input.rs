@@ -1,14 +1,16 @@
 //! The content of the shards' and the router's queues.
 
 use futures::channel::oneshot;
+use quorate_rules::{Epoch, EpochKnowledge};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_voting::{BuildId, BuildResult, Event, ReturnedPeers};
 use quorate_wire::{
     Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Membership, Message, Rejection, Reply,
-    StorePosition, Ticket, UnfinishedIntent, UnvotedLanding,
+    StorePosition, Ticket, UnfinishedIntent,
 };
 
 use crate::Driver;
+use crate::stop::OperatorCommand;
 
 /// A longer queue of a shard takes only input that cannot be repeated, which its source bounds.
 pub(super) const MAX_QUEUE_LENGTH: usize = 200_000;
@@ -143,13 +145,11 @@ pub enum RouterInput<W> {
         outcome_count: u64,
         reply: oneshot::Sender<()>,
     },
-    /// See [`MembershipTracker::handle_stop_command`](quorate_membership::MembershipTracker::handle_stop_command).
-    RecordStopCommand {
-        is_stopped: bool,
-        reply: oneshot::Sender<()>,
-    },
-    /// See [`MembershipTracker::handle_unvoted_landing`](quorate_membership::MembershipTracker::handle_unvoted_landing).
-    UnvotedLanding(UnvotedLanding),
+    Command(OperatorCommand, oneshot::Sender<()>),
+    /// A record of this cluster in a final block.
+    LandedRecord(Box<Epoch>),
+    /// What the source of a copy knows of the records.
+    MergeEpochs(Box<EpochKnowledge>),
     /// See [`PersistentState::uncompared_start`](quorate_wire::PersistentState::uncompared_start).
     UncomparedLandings(Box<Checkpoint>),
     /// See [`MembershipTracker::handle_key_page`](quorate_membership::MembershipTracker::handle_key_page).
@@ -157,9 +157,7 @@ pub enum RouterInput<W> {
         peer: ExecutorIndex,
         wait_us: u64,
     },
-    /// See [`MembershipTracker::handle_rescan_result`](quorate_membership::MembershipTracker::handle_rescan_result).
-    RescanResult(Option<Slot>),
-    CreateCatchUpReply(ExecutorIndex, oneshot::Sender<CatchUpReply>),
+    CreateCatchUpReply(oneshot::Sender<CatchUpReply>),
     CreateGapRequest(ExecutorIndex, oneshot::Sender<CatchUpRequest>),
     CatchUpResult(ExecutorIndex, Option<Box<CatchUpReply>>),
 }

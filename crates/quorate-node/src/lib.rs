@@ -19,9 +19,9 @@ mod client;
 mod default_pin;
 mod documents;
 mod driver;
+mod epoch_records;
 mod input;
 mod logged_requests;
-mod rescan;
 mod retention;
 mod returning_peers;
 mod router;
@@ -41,20 +41,20 @@ pub use client::ClientCall;
 use crossbeam_utils::atomic::AtomicCell;
 pub use default_pin::{DefaultPinWait, NodeReading, PinDecision};
 pub use driver::{Builder, Driver, PeerChannel};
+pub use epoch_records::RecordIdentity;
 use futures::channel::oneshot;
 pub use input::{RouterInput, ShardBatches, ShardInput};
 use parking_lot::{Mutex, RwLock};
 use quorate_recovery::Replay;
 use quorate_rules::FeePayerLists;
 use quorate_spending::SpendingMeter;
-use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_PIN_AGE_SLOTS, Outcome, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, IntentKey, MAX_PIN_AGE_SLOTS, Outcome, Slot};
 use quorate_wire::{Cluster, InheritedDamage, UnfinishedIntent, View};
-pub use rescan::BlockReadError;
 pub use router::{FrameRouter, Task};
 pub use worker::{ShardLoad, ShardWorker};
 
 use self::admission::QuorumPath;
-use self::catch_up::{KeyDigests, LandingDigests};
+use self::catch_up::LandingDigests;
 use self::logged_requests::LoggedRequests;
 
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +68,7 @@ pub struct NodeSettings {
     pub max_pin_age_slots: u64,
     /// The most damaged records in one round of the repair.
     pub repair_batch_size: usize,
+    pub record_identity: RecordIdentity,
 }
 
 impl NodeSettings {
@@ -79,6 +80,7 @@ impl NodeSettings {
             retention_grace_slots: retention::RETENTION_GRACE_SLOTS,
             max_pin_age_slots: MAX_PIN_AGE_SLOTS,
             repair_batch_size: 65_536,
+            record_identity: RecordIdentity::default(),
         }
     }
 }
@@ -99,6 +101,10 @@ pub struct Node<D> {
     ledger_slot: AtomicU64,
     /// The newest slot from which this executor can build.
     feed_slot: AtomicU64,
+    /// The fence. It rises only after the shards' queues have the incarnations that it covers.
+    max_pin_slot: AtomicU64,
+    /// See [`LocalStatus::restored_expiry_slot`](quorate_membership::LocalStatus::restored_expiry_slot).
+    restored_expiry_slot: AtomicU64,
     /// The monotonic time from which the default pin is too far behind the ledger for a new intent.
     pin_expiry_us: AtomicU64,
     /// Shortly after that time, a request with an older pin than this may have got it as the default. It is otherwise zero.
@@ -119,15 +125,9 @@ pub struct Node<D> {
     inherited_damage: RwLock<InheritedDamage>,
     /// See [`PersistentState::is_complete`](quorate_wire::PersistentState::is_complete).
     is_disk_complete: AtomicBool,
-    has_lost_history: AtomicBool,
+    has_lost_history: bool,
     /// The peer that is sending every outcome, for which the copies from the other peers wait.
     bulk_source: AtomicCell<Option<ExecutorIndex>>,
-    /// See [`MembershipTracker::get_uncopied_peers`](quorate_membership::MembershipTracker::get_uncopied_peers).
-    uncopied_peers: AtomicCell<ExecutorSet>,
-    /// See [`Replay::is_store_unverified`].
-    is_store_unverified: bool,
-    /// They are computed only for an unverified store, here or at a peer.
-    key_digests: async_lock::Mutex<KeyDigests>,
     /// The log's outcomes at the start, which the repair takes. The store's records of them may be damaged.
     logged_outcomes: Mutex<Vec<Outcome>>,
     /// A copy from a peer holds this for reading while it changes local state. The activation sets it to false.
@@ -166,6 +166,8 @@ impl<D: Driver> Node<D> {
             is_ready: AtomicBool::new(false),
             ledger_slot: AtomicU64::new(0),
             feed_slot: AtomicU64::new(0),
+            max_pin_slot: AtomicU64::new(0),
+            restored_expiry_slot: AtomicU64::new(0),
             pin_expiry_us: AtomicU64::new(u64::MAX),
             min_pin_slot: AtomicU64::new(0),
             min_default_pin_slot: AtomicU64::new(0),
@@ -176,11 +178,8 @@ impl<D: Driver> Node<D> {
             blocked_lookups: Default::default(),
             inherited_damage: RwLock::new(replay.progress.inherited_damage.clone()),
             is_disk_complete: AtomicBool::new(replay.progress.is_complete),
-            has_lost_history: AtomicBool::new(false),
+            has_lost_history: replay.progress.copied_number.is_none(),
             bulk_source: AtomicCell::new(None),
-            uncopied_peers: AtomicCell::default(),
-            is_store_unverified: replay.is_store_unverified,
-            key_digests: Default::default(),
             logged_outcomes: Mutex::new(replay.outcomes.clone()),
             is_import_allowed: async_lock::RwLock::new(true),
             logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished, &spending)),
@@ -230,9 +229,9 @@ impl<D: Driver> Node<D> {
         self.is_ready.load(Ordering::Acquire)
     }
 
-    /// Returns whether the disk has counted as incomplete or stale since the start.
+    /// Returns whether the disk was empty or damaged at the start.
     pub fn has_lost_history(&self) -> bool {
-        self.has_lost_history.load(Ordering::Relaxed)
+        self.has_lost_history
     }
 
     /// Rejects all further calls of clients. Returns whether any were accepted before.
@@ -280,6 +279,8 @@ impl<D: Driver> Node<D> {
     }
 
     fn restore_intents(&self, intents: &[UnfinishedIntent]) {
+        let expiry_slot = intents.iter().map(|intent| intent.max_expiry_slot).max().unwrap_or(0);
+        self.restored_expiry_slot.fetch_max(expiry_slot, Ordering::Relaxed);
         let mut batches = self.create_shard_batches();
         intents
             .iter()

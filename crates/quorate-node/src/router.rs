@@ -1,7 +1,6 @@
 //! Runs the [`MembershipTracker`], and passes messages between the peers and the shards.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -12,12 +11,13 @@ use quorate_membership::{
 use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, Slot};
-use quorate_voting::Event;
 use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Ticket};
 
 use crate::admission::PathMonitor;
+use crate::epoch_records::RecordSender;
 use crate::returning_peers::ReturnDetector;
 use crate::spending_reports::SpendingReporter;
+use crate::stop::OperatorCommand;
 use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
 
 /// Under load, the tracker is advanced this often. An idle executor advances it for each heartbeat.
@@ -42,8 +42,6 @@ pub enum Task {
     FetchState { peer: ExecutorIndex, request: Box<CatchUpRequest> },
     /// Run [`Node::scan_block`] for every block after `followed_slot`.
     ScanBlocks { followed_slot: Slot },
-    /// Run [`Node::rescan_blocks`].
-    RescanBlocks { slots: RangeInclusive<Slot> },
     /// Run [`Node::activate`].
     Activate,
     /// See [`DocumentEffect::Adopt`]. Then call [`Node::set_document`].
@@ -64,6 +62,7 @@ pub struct FrameRouter<D: Driver, C> {
     tasks: VecDeque<Task>,
     state: NodeState,
     path_monitor: PathMonitor,
+    record_sender: RecordSender,
     spending_reporter: SpendingReporter,
     return_detector: ReturnDetector,
     advanced_us: u64,
@@ -92,6 +91,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             advanced_us: node.driver.get_monotonic_us(),
             wait_report_us: (node.driver.get_monotonic_us(), FIRST_WAIT_REPORT_US),
             path_monitor: PathMonitor::default(),
+            record_sender: RecordSender::default(),
             spending_reporter: SpendingReporter::default(),
             return_detector: ReturnDetector::default(),
             is_superseded: false,
@@ -99,12 +99,6 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             quorum_return_end_us: 0,
             node,
         };
-        if replay.has_disk_moved {
-            router.tracker.mark_disk_moved();
-        }
-        if replay.is_store_unverified {
-            router.tracker.mark_store_unverified();
-        }
         router.apply_effects();
         router
     }
@@ -192,8 +186,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 }
                 Frame::Spending(_) => {}
                 Frame::Document(message) => self.documents.handle_message(now_us, sender, *message),
+                Frame::Epochs(epochs) => {
+                    self.tracker.merge_epochs(&epochs);
+                    self.apply_effects();
+                }
                 Frame::FeePayers(report) => self.tracker.handle_fee_payer_report(sender, &report),
-                Frame::Message(message) if self.tracker.is_message_suspended(&message) => {}
                 Frame::Message(message) => {
                     self.shard_batches.push(message.get_prefix(), ShardInput::Message { sender, message });
                 }
@@ -212,21 +209,34 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             self.advance_documents(now_us);
         }
         self.apply_effects();
+        if is_due && !self.is_superseded {
+            self.publish_fence();
+            self.record_sender.send_record(&self.node, now_us, self.tracker.get_endorsed_record());
+        }
         is_due
+    }
+
+    /// The effects so far are carried out, so the result of a build that the fence permits follows them in the shard's queue.
+    fn publish_fence(&self) {
+        let slot = self.tracker.get_max_pin_slot();
+        let previous_slot = self.node.max_pin_slot.swap(slot, Ordering::Release);
+        if previous_slot < slot.min(self.node.feed_slot.load(Ordering::Relaxed)) {
+            self.node.broadcast_input(|| ShardInput::NewSlot);
+        }
     }
 
     fn handle_input(&mut self, now_us: u64, input: RouterInput<D::Waiter>) {
         match input {
-            RouterInput::Message { message, .. }
-                if self.is_superseded || self.tracker.is_message_suspended(&message) => {}
+            RouterInput::Message { .. } if self.is_superseded => {}
             RouterInput::Message { message, .. } if self.node.is_message_stopped(&message) => {}
             RouterInput::Message { receivers, message, delivery } => {
                 self.channel.send_frame(now_us, receivers, &Frame::Message(message), delivery);
             }
             RouterInput::Reply(waiter, reply) => self.channel.send_reply(now_us, waiter, reply),
-            RouterInput::Event(_, Event::UnknownLanding { slot }) => self.tracker.handle_unknown_landing(slot),
-            RouterInput::UnvotedLanding(landing) => self.tracker.handle_unvoted_landing(landing),
-            RouterInput::Event(..) | RouterInput::AwaitedMembers { .. } => {}
+            RouterInput::Event(..) => {}
+            RouterInput::AwaitedMembers { members, waited_us } => {
+                self.tracker.handle_awaited_members(now_us, members, waited_us)
+            }
             RouterInput::Document(document) => self.documents.set_document(document),
             RouterInput::AwaitDocument(id, reply) => {
                 self.advance_documents(now_us);
@@ -263,15 +273,26 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 self.tracker.resolve_damage(&mut self.node.inherited_damage.write(), &resolved_hashes);
                 self.reply_to_task(reply, ());
             }
-            RouterInput::RecordStopCommand { is_stopped, reply } => {
-                self.tracker.handle_stop_command(is_stopped);
+            RouterInput::Command(command, reply) => {
+                match command {
+                    OperatorCommand::Stop(id) => self.tracker.handle_stop_command(now_us, id),
+                    OperatorCommand::Resume => self.tracker.handle_resume_command(),
+                    OperatorCommand::Override => self.tracker.handle_override_command(now_us),
+                }
                 self.reply_to_task(reply, ());
+            }
+            RouterInput::LandedRecord(epoch) => {
+                self.tracker.handle_landed_record(*epoch);
+                self.apply_effects();
+            }
+            RouterInput::MergeEpochs(epochs) => {
+                self.tracker.merge_epochs(&epochs);
+                self.apply_effects();
             }
             RouterInput::UncomparedLandings(start) => self.tracker.set_uncompared_start(*start),
             RouterInput::KeyPage { peer, wait_us } => self.tracker.handle_key_page(now_us, peer, wait_us),
-            RouterInput::RescanResult(slot) => self.tracker.handle_rescan_result(slot),
-            RouterInput::CreateCatchUpReply(peer, reply) => {
-                self.reply_to_task(reply, self.tracker.create_catch_up_reply(peer));
+            RouterInput::CreateCatchUpReply(reply) => {
+                self.reply_to_task(reply, self.tracker.create_catch_up_reply());
             }
             RouterInput::CreateGapRequest(peer, reply) => {
                 let request = self.tracker.create_gap_request(peer);
@@ -329,12 +350,14 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let local = LocalStatus {
             wall_offset_us: driver.measure_wall_offset_us(),
             newest_slot: ledger.newest_slot,
+            final_slot: driver.get_final_slot(),
             ledger_id: ledger.genesis_hash.map_or(0, |hash| u32::from_le_bytes(hash.as_chunks().0[0])),
             incomplete_slots: ledger.incomplete_slots,
             followed_slot: self.get_followed_slot(),
             is_activated: node.is_ready(),
             is_ledger_reachable: ledger.is_reachable,
             is_stopped: driver.is_stopped(),
+            restored_expiry_slot: node.restored_expiry_slot.load(Ordering::Relaxed),
             backlog_us: node.get_max_build_delay_us() + disk_backlog_us,
             disk_backlog_us,
             ledger_backlog_us: driver.get_ledger_delay().get_backlog_us(),
@@ -348,9 +371,6 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         self.tracker.advance_state(self.advanced_us, &local);
         node.is_disk_complete.store(self.tracker.get_persistent_state().is_complete, Ordering::Relaxed);
         node.last_logged_slot.store(self.tracker.get_last_logged_slot(), Ordering::Relaxed);
-        if !self.tracker.get_persistent_state().is_complete || self.tracker.get_persistent_state().has_unknown_landing {
-            node.has_lost_history.store(true, Ordering::Relaxed);
-        }
         node.bulk_source.store(self.tracker.get_bulk_source());
         if node.get_view() != self.tracker.get_view() {
             node.view.store(Arc::new(self.tracker.get_view()));
@@ -407,8 +427,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             (cluster.peers - view.suspected).filter(|peer| view.suspected_at[peer].contains(cluster.get_own_index()));
         // This executor measures a long round trip before a quorum's suspicion reaches it.
         let is_suspected = suspecting.len() >= cluster.get_quorum_size() || view.is_quorum_distant;
-        let inactive = if view.has_second_quorum { cluster.peers } else { view.inactive };
-        let has_quorum = cluster.find_quorum_delay_us(inactive | unreached).is_some();
+        let has_quorum = cluster.find_quorum_delay_us(view.inactive | unreached).is_some();
         let path = self.node.quorum_path.load().unwrap_or_default();
         NodeState {
             pin_slot: self.tracker.choose_pin_slot(),
@@ -418,7 +437,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             has_cluster_time: view.has_cluster_time,
             has_quorum,
             is_stopped: self.node.driver.is_stopped(),
-            is_slow: cluster.find_quorum_delay_us(inactive).is_some()
+            is_slow: cluster.find_quorum_delay_us(view.inactive).is_some()
                 && (!has_quorum
                     || !view.has_cluster_time
                     || (path.has_link_congestion || is_suspected) && !path.has_cpu_congestion),
@@ -449,6 +468,9 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     let (receivers, frame) = (ExecutorSet::from_index(peer), Frame::Heartbeat(Box::new(heartbeat)));
                     self.channel.send_frame(self.advanced_us, receivers, &frame, Delivery::HEARTBEAT);
                 }
+                Effect::SendEpochs { peers, epochs } => {
+                    self.channel.send_frame(self.advanced_us, peers, &Frame::Epochs(epochs), Delivery::HEARTBEAT);
+                }
                 Effect::PublishFeePayers(lists) => self.node.fee_payers.store(Arc::new(lists)),
                 Effect::SendFeePayerReport { peers, report } => {
                     self.channel.send_frame(self.advanced_us, peers, &Frame::FeePayers(report), Delivery::HEARTBEAT);
@@ -458,7 +480,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.unsynced_records.push_back((ticket, sequence));
                 }
                 Effect::FetchState { peer, request } => {
-                    self.tasks.push_back(Task::FetchState { peer, request: Box::new(request) });
+                    self.tasks.push_back(Task::FetchState { peer, request });
                 }
                 Effect::StartBlockScan { followed_slot } => {
                     let uncompared_start = self.tracker.get_persistent_state().uncompared_start;
@@ -468,9 +490,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.node.broadcast_input(|| ShardInput::Block(BlockTime { slot: followed_slot, time_ms: 0 }));
                     self.tasks.push_back(Task::ScanBlocks { followed_slot });
                 }
-                Effect::RescanBlocks { slots } => self.tasks.push_back(Task::RescanBlocks { slots }),
                 Effect::Activate => {
-                    self.node.uncopied_peers.store(self.tracker.get_uncopied_peers());
                     // A log that was rolled back has a lower floor than the store has applied. The floor never
                     // falls again, so the state feed, whose slots are verified, bounds the reported final slot.
                     let feed_slot = self.node.feed_slot.load(Ordering::Relaxed);

@@ -1,51 +1,84 @@
 //! The emergency stop. The driver only stores it.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use quorate_membership::MAX_LEASE_US;
-use quorate_wire::{Message, View};
+use quorate_wire::{Message, StopId};
 
 use crate::{Driver, Node, RouterInput};
 
 const POLL_INTERVAL_US: u64 = 2_000;
 
+#[derive(Clone, Copy, Debug)]
+pub enum OperatorCommand {
+    Stop(Option<StopId>),
+    Resume,
+    Override,
+}
+
 impl<D: Driver> Node<D> {
-    /// Applies or lifts this executor's stop, and waits until the peers know of it, or for the length of a lease. Once
-    /// this has returned on a majority, a peer that missed the stop sends nothing either.
+    /// Applies this executor's stop, and waits until the peers know of it, or for the length of a lease. Once this has
+    /// returned on a majority, a peer that missed the stop sends nothing either. Returns whether the stop `id` is final.
     ///
-    /// A resume fails with [`io::ErrorKind::ResourceBusy`] during the recovery, which may still adopt a peer's stop. A stop
-    /// takes effect, but fails in the same way, if another data directory may replace this one unnoticed.
-    pub async fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
-        let is_recovering = !self.is_ready();
-        if !is_stopped && is_recovering {
+    /// On an empty data directory that hears no quorum it takes effect, but fails with [`io::ErrorKind::ResourceBusy`]: the real
+    /// directory may return, and no source would tell it.
+    pub async fn stop(&self, id: Option<StopId>) -> io::Result<bool> {
+        self.apply_stop(id).await?;
+        self.wait_for_acknowledgements().await;
+        if !self.is_disk_complete.load(Ordering::Relaxed)
+            && self.get_view().working_disks.len() < self.cluster.get_quorum_size()
+        {
+            let message = "the stop is applied, but the data directory is empty or damaged, and too few peers know of it; repeat the stop after the recovery";
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
+        }
+        Ok(id.is_some() && self.get_view().final_stop == id)
+    }
+
+    /// Lifts this executor's stop. It fails with [`io::ErrorKind::ResourceBusy`] during the start, which may still adopt one.
+    pub async fn resume(&self) -> io::Result<()> {
+        if !self.is_ready() {
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, "an executor resumes only after its recovery"));
         }
-        self.driver.store_stop(is_stopped)?;
-        let end_us = self.driver.get_monotonic_us() + MAX_LEASE_US;
-        self.query_router(|reply| RouterInput::RecordStopCommand { is_stopped, reply }).await;
+        self.driver.store_stop(false)?;
+        self.query_router(|reply| RouterInput::Command(OperatorCommand::Resume, reply)).await;
+        self.wait_for_acknowledgements().await;
+        Ok(())
+    }
+
+    /// Stops this executor, and for some seconds lets it become a synced member without a source that has every refusal.
+    pub async fn force_recovery(&self, id: StopId) -> io::Result<()> {
+        self.apply_stop(Some(id)).await?;
+        self.query_router(|reply| RouterInput::Command(OperatorCommand::Override, reply)).await;
+        Ok(())
+    }
+
+    async fn apply_stop(&self, id: Option<StopId>) -> io::Result<()> {
+        let is_recovering = !self.is_ready();
+        self.driver.store_stop(true)?;
+        self.query_router(|reply| RouterInput::Command(OperatorCommand::Stop(id), reply)).await;
         if is_recovering {
-            // Until the router knew of this command, the recovery could lift the stop as that of an old disk.
+            // Until the router knew of this command, the start could lift the stop as one that a rollback has brought back.
             self.driver.store_stop(true)?;
             self.driver.sync_log().await;
-        }
-        let is_settled =
-            |view: View| view.acknowledged_stop == Some(self.driver.is_stopped()) && !view.may_be_temporary_disk;
-        while !is_settled(self.get_view()) && self.driver.get_monotonic_us() < end_us {
-            self.driver.sleep(POLL_INTERVAL_US).await;
-        }
-        if self.get_view().may_be_temporary_disk {
-            let message = "the stop is applied, but the data directory is empty, damaged or a copy, and too few peers \
-                           know of it; repeat the stop after the recovery";
-            return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
         }
         Ok(())
     }
 
-    /// Returns whether a stop, the lack of a lease or a second quorum forbids sending to the ledger.
+    async fn wait_for_acknowledgements(&self) {
+        let end_us = self.driver.get_monotonic_us() + MAX_LEASE_US;
+        while self.get_view().acknowledged_stop != Some(self.driver.is_stopped())
+            && self.driver.get_monotonic_us() < end_us
+        {
+            self.driver.sleep(POLL_INTERVAL_US).await;
+        }
+    }
+
+    /// Returns whether a stop or the lack of a lease forbids sending to the ledger.
     pub fn is_submission_stopped(&self) -> bool {
         let view = self.view.load();
         let may_have_stopped = view.is_majority_stopped || self.driver.get_monotonic_us() >= view.lease_end_us;
-        self.driver.is_stopped() || may_have_stopped || view.has_second_quorum
+        self.driver.is_stopped() || may_have_stopped
     }
 
     /// Returns whether the stop forbids sending `message`, because that could help an intent to land.

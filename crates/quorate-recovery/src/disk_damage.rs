@@ -1,13 +1,12 @@
 //! Decides how far a starting executor trusts a disk that has lost data. Every intact record is kept.
 
-use quorate_types::ExecutorSet;
 use quorate_wire::{LogRecord, PersistentState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskDamage {
-    #[error("the log has lost records; a cold start now needs every executor")]
+    #[error("the log has lost records; this executor is not synced until it has copied its peers' state")]
     LogGap,
-    #[error("the disk has lost data that it cannot name; the recovery needs a quorum of active peers")]
+    #[error("the disk has lost data that it cannot name; it counts as empty")]
     UnknownLoss,
 }
 
@@ -39,13 +38,7 @@ pub fn assess_disk_damage(
     let (damage, progress) = match (newest, positions) {
         (Some(newest), Some((followed_slot, copy_positions))) if is_store_whole => (
             DiskDamage::LogGap,
-            PersistentState {
-                followed_slot,
-                copy_positions,
-                has_unknown_landing: true,
-                suspect_sources: ExecutorSet::EMPTY,
-                ..newest.clone()
-            },
+            PersistentState { followed_slot, copy_positions, copied_number: None, ..newest.clone() },
         ),
         _ => (DiskDamage::UnknownLoss, PersistentState::default()),
     };
@@ -87,7 +80,7 @@ mod tests {
         assert_eq!(assess_disk_damage(&mut log.clone(), Some(0), Some(4)), Some(DiskDamage::UnknownLoss));
         let mut log = log;
         assert_eq!(assess_disk_damage(&mut log, Some(0), Some(5)), Some(DiskDamage::LogGap));
-        let expected = PersistentState { followed_slot: 290, has_unknown_landing: true, ..progress };
+        let expected = PersistentState { followed_slot: 290, copied_number: None, ..progress };
         assert_eq!(find_newest_state(&log), Some(&expected));
     }
 

@@ -14,10 +14,6 @@ pub struct Replay {
     pub outcomes: Vec<Outcome>,
     pub unfinished: Vec<UnfinishedIntent>,
     pub spending: LoggedSpending,
-    /// The driver sets this if the data directory was copied or moved since its last recovery.
-    pub has_disk_moved: bool,
-    /// The driver sets this if the store may lack outcomes that `progress` claims.
-    pub is_store_unverified: bool,
 }
 
 /// Replays `records` over a store of `outcome_count` outcomes. `is_formatted` says whether `init` created the directory.
@@ -59,13 +55,5 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
     let counted = unfinished.values_mut().filter(|intent| spending.is_counted(intent.terms.key));
     counted.flat_map(|intent| &mut intent.requests).for_each(|request| request.charge.clear());
     let unfinished = unfinished.into_values().collect();
-    Replay {
-        progress,
-        initial_outcome_count: outcome_count,
-        outcomes,
-        unfinished,
-        spending,
-        has_disk_moved: false,
-        is_store_unverified: false,
-    }
+    Replay { progress, initial_outcome_count: outcome_count, outcomes, unfinished, spending }
 }

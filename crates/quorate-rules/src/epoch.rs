@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::Incarnations;
@@ -43,13 +43,13 @@ impl EpochRecord {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     pub record: EpochRecord,
-    pub slot: Slot,
+    pub block: BlockTime,
 }
 
 impl Epoch {
     /// The greatest wins. A node that omits a transaction shifts the indexes in its block, so the content breaks a tie.
     fn to_rank(self) -> impl Ord {
-        (self.record.number, Reverse(self.slot), self.record)
+        (self.record.number, Reverse(self.block.slot), self.record)
     }
 }
 
@@ -81,7 +81,7 @@ impl EpochKnowledge {
     /// Reports that a quorum with this same knowledge has followed the blocks through `slot`. Returns whether `current` is
     /// then the newest epoch through that slot.
     pub fn decide_through(&mut self, slot: Slot) -> bool {
-        self.current = self.candidate.take_if(|candidate| candidate.slot <= slot).unwrap_or(self.current);
+        self.current = self.candidate.take_if(|candidate| candidate.block.slot <= slot).unwrap_or(self.current);
         self.candidate.is_none()
     }
 }

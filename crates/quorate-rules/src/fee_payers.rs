@@ -19,6 +19,8 @@ pub struct FeePayerReport {
     pub sent_us: u64,
     /// Each watched address, and whether the sender has it configured.
     pub watched: Vec<(FeePayerAddress, bool)>,
+    /// For each of those, the executors whose confirmation the sender still lacks.
+    pub unconfirmed: Vec<ExecutorSet>,
 }
 
 /// What the block scanner and the shards act on.
@@ -47,7 +49,7 @@ pub struct FeePayerTable {
 impl FeePayerTable {
     pub fn set_configured(&mut self, own_index: ExecutorIndex, addresses: &[FeePayerAddress]) {
         let watched = addresses.iter().map(|&address| (address, true)).collect();
-        self.apply_report(own_index, &FeePayerReport { sent_us: 0, watched }, false);
+        self.apply_report(own_index, &FeePayerReport { watched, ..FeePayerReport::default() }, false);
     }
 
     /// Replaces what is known of `reporter`. A recovering executor also adopts the addresses that only have transactions
@@ -76,9 +78,13 @@ impl FeePayerTable {
         }
     }
 
-    /// Forgets that `executors` have reported, and keeps watching their addresses.
-    pub fn remove_reporters(&mut self, executors: ExecutorSet) {
-        self.reporters = self.reporters - executors;
+    /// Takes the confirmations of `unheard` from a peer's report. This disk may be from before them, and only they could repeat them.
+    pub fn adopt_confirmations(&mut self, report: &FeePayerReport, unheard: ExecutorSet) {
+        for (&(address, _), &unconfirmed) in report.watched.iter().zip(&report.unconfirmed).filter(|(entry, _)| entry.1)
+        {
+            let entries = self.entries.iter_mut().filter(|entry| entry.address == address);
+            entries.for_each(|entry| entry.watched_by |= unheard - unconfirmed);
+        }
     }
 
     /// Stops watching the addresses whose transactions have all expired in the blocks through `followed_slot`.
@@ -99,7 +105,8 @@ impl FeePayerTable {
 
     pub fn create_report(&self, own_index: ExecutorIndex, now_us: u64) -> FeePayerReport {
         let watched = self.entries.iter().map(|entry| (entry.address, entry.configured_by.contains(own_index)));
-        FeePayerReport { sent_us: now_us, watched: watched.collect() }
+        let unconfirmed = self.entries.iter().map(|entry| self.reporters - entry.watched_by).collect();
+        FeePayerReport { sent_us: now_us, watched: watched.collect(), unconfirmed }
     }
 
     pub fn create_lists(&self, own_index: ExecutorIndex) -> FeePayerLists {

@@ -12,6 +12,8 @@ pub struct Sources {
     pub active: ExecutorSet,
     /// The disks that have completed `init` or a start.
     pub with_data: ExecutorSet,
+    /// Those of them whose log has no gap.
+    pub undamaged: ExecutorSet,
     /// The synced members of that epoch.
     pub synced: ExecutorSet,
     /// Those that were copied after every certificate with a superseded process had landed or expired.
@@ -43,7 +45,7 @@ impl CopyRules {
     /// no quorum can count that process from now on. `is_registered` says whether that epoch names the new incarnation.
     pub fn covers_votes(&self, sources: &Sources, is_registered: bool) -> bool {
         let has_quorum = |executors: ExecutorSet| executors.len() >= self.quorum_size;
-        sources.all == self.executors && has_quorum(sources.with_data)
+        sources.all == self.executors && has_quorum(sources.undamaged)
             || is_registered && (has_quorum(sources.active) || has_quorum(sources.past_expiry))
     }
 

@@ -74,12 +74,6 @@ pub enum CatchUpFrame {
     OwnPriceRequest,
     /// The prices of the cluster's recent transactions, each with the milliseconds since its last send.
     OwnPrices(Vec<(u64, u32)>),
-    /// May precede `Request`: each group of the sender's outcomes, with the sum of its keys.
-    KeyDigests(Vec<(u64, u128)>),
-    /// The peer sends these until it has compared the digests. It then omits the equal groups from what it offers.
-    KeyDigestReply {
-        is_complete: bool,
-    },
 }
 
 impl CatchUpFrame {

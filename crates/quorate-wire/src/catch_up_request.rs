@@ -1,10 +1,10 @@
 //! The first and the last frame of a transfer between executors.
 
-use quorate_rules::Incarnations;
+use quorate_rules::{EpochKnowledge, EpochNumber, Incarnations};
 use quorate_types::{MAX_EXECUTOR_COUNT, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{LogPosition, Phase, StopIds, StorePosition};
+use crate::{Phase, StopHistory, StorePosition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpScope {
@@ -16,19 +16,15 @@ pub enum CatchUpScope {
     Refusals,
     /// The outcomes that an executor lacks whose ledger nodes have a gap in their blocks.
     Gap,
-}
-
-impl CatchUpScope {
-    /// Returns whether an executor in `phase` may serve this scope. A stored refusal is true even on an incomplete disk.
-    pub fn permits_source(self, phase: Phase) -> bool {
-        matches!((phase, self), (Phase::Recovering | Phase::Active, _) | (Phase::Rebuilding, Self::Refusals))
-    }
+    /// The outcomes and the closed intents that a new member lacks.
+    Join,
 }
 
 /// Asks a peer to sync `incarnations`, then to send what `scope` names, from `position` in its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatchUpRequest {
     pub incarnations: Incarnations,
+    pub epochs: EpochKnowledge,
     pub position: StorePosition,
     pub scope: CatchUpScope,
     /// The requester has every landing through this slot.
@@ -48,12 +44,14 @@ impl CatchUpRequest {
 pub struct CatchUpReply {
     pub incarnations: Incarnations,
     pub phase: Phase,
-    /// How far the peer has seen the requester's log.
-    pub seen_position: LogPosition,
+    pub epochs: EpochKnowledge,
+    /// See [`PersistentState::copied_number`](crate::PersistentState::copied_number).
+    pub copied_number: Option<EpochNumber>,
+    /// The peer has compared the landings through this slot with a quorum.
+    pub verified_slot: Slot,
     pub followed_slot: Slot,
     pub retention_watermark: Slot,
     /// For each executor, a position in its store before which the requester now has every refusal.
     pub refusal_positions: [StorePosition; MAX_EXECUTOR_COUNT],
-    /// See [`PersistentState::revoked_stop_ids`].
-    pub revoked_stop_ids: StopIds,
+    pub stops: StopHistory,
 }

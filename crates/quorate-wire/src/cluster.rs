@@ -18,6 +18,8 @@ pub struct ClusterSettings {
     /// The one-way delay from each executor to the ledger.
     pub ledger_delays_us: Vec<u64>,
     pub lifetime_slots: u64,
+    /// An executor votes on no pin that is further ahead of the epoch records that it can know.
+    pub fence_slots: u64,
     pub vote_timeout_us: u64,
     pub suspicion_timeout_us: u64,
 }

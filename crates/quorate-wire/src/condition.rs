@@ -37,13 +37,13 @@ macro_rules! define_conditions {
 define_conditions! {
     Unreachable, NoVote, "unreachable", "Heartbeats do not pass in both directions.";
     Recovering, NoVote, "recovering", "The executor is recovering or shutting down.";
-    SecondQuorum, NoVote, "second_quorum", "A landing has no voter in the bare quorum that it hears, as with a clone across a partition. It waits for a further executor.";
     Stopped, NoVote, "stopped", "The emergency stop is applied.";
     LedgerUnreachable, NoSend, "ledger_unreachable", "The ledger does not reply.";
     SubmissionsLost, NoSend, "submissions_lost", "The ledger replies, but submissions do not reach it.";
     LedgerSlow, NoSend, "ledger_slow", "The path to the ledger has more than 150 ms of excess delay.";
     StaleFeed, NoVote, "stale_feed", "The state feed is more than 3 slots behind the ledger.";
     LedgerStalled, NoVote, "ledger_stalled", "No new slot has arrived for 16 slot lengths.";
+    Fenced, NoVote, "fenced", "The scanned blocks are more than `fence_slots` behind the feed while a peer is silent, so it may have missed an epoch.";
     FeePayerPending, NoVote, "fee_payer_pending", "A peer has not confirmed the default fee payer.";
     UnfundedFeePayer, NoSend, "unfunded_fee_payer", "The default fee payer cannot pay a fee.";
     ClockUnbounded, NoSend, "clock_unbounded", "No quorum of clocks agrees, so the executor does not send.";
@@ -52,6 +52,7 @@ define_conditions! {
     Divergent, NoVote, "divergent", "It built other bytes than its peers in the last 15 s.";
     BuildsDiffer, None, "builds_differ", "Its bytes differ from a peer's, and no quorum shows which are right.";
     NotLanding, None, "not_landing", "The last transactions that it sent expired without landing.";
+    UnfundedRecordPayer, None, "unfunded_record_payer", "The record payer cannot pay a fee, so refusals and starts wait while an executor is down.";
     BlocksBehind, None, "blocks_behind", "The scanned blocks are over 25 behind the final one, or 150 behind the newest, so answers are late.";
     LedgerErrors, None, "ledger_errors", "A subscription to the ledger is down, or more than 2% of the requests to it fail.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";

@@ -1,13 +1,14 @@
 //! The frames that a packet delivers, and their general encoding: a [`Message`], or a tag and a
 //! [`Heartbeat`], a [`FeePayerReport`] or a [`SpendingReport`].
 
-use quorate_rules::FeePayerReport;
+use quorate_rules::{EpochKnowledge, FeePayerReport};
 
 use crate::{DecodeError, DocumentMessage, Heartbeat, Message, SpendingReport, decode_value, encode_value};
 
 /// No variant of [`Message`] has one of these tags.
 const HEARTBEAT_TAG: u8 = 0x7f;
 const DOCUMENT_TAG: u8 = 0x7c;
+const EPOCHS_TAG: u8 = 0x78;
 const FEE_PAYERS_TAG: u8 = 0x70;
 const SPENDING_TAG: u8 = 0x71;
 
@@ -17,6 +18,7 @@ pub enum Frame {
     /// Boxed, because it would double the size of every frame.
     Heartbeat(Box<Heartbeat>),
     Document(Box<DocumentMessage>),
+    Epochs(Box<EpochKnowledge>),
     FeePayers(FeePayerReport),
     Spending(SpendingReport),
 }
@@ -26,6 +28,7 @@ impl Frame {
         match self {
             Self::Message(message) => encode_value(message, output),
             Self::Document(message) => encode_value(&(DOCUMENT_TAG, message), output),
+            Self::Epochs(epochs) => encode_value(&(EPOCHS_TAG, epochs), output),
             Self::FeePayers(report) => encode_value(&(FEE_PAYERS_TAG, report), output),
             Self::Spending(report) => encode_value(&(SPENDING_TAG, report), output),
             Self::Heartbeat(heartbeat) => encode_value(&(HEARTBEAT_TAG, heartbeat), output),
@@ -42,6 +45,10 @@ pub fn decode_frame(input: &mut &[u8], executor_count: usize) -> Result<Frame, D
     if let [DOCUMENT_TAG, rest @ ..] = *input {
         *input = rest;
         return decode_value(input).map(Frame::Document);
+    }
+    if let [EPOCHS_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::Epochs);
     }
     if let [FEE_PAYERS_TAG, rest @ ..] = *input {
         *input = rest;

@@ -1,20 +1,46 @@
 //! The periodic message between trackers.
 
-use quorate_types::{ExecutorSet, IntentKey, Slot};
+use quorate_rules::EpochNumber;
+use quorate_types::{ExecutorSet, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{HealthReport, LogPosition, StopId};
+use crate::{HealthReport, StopId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     /// The process has not synced its incarnation yet.
     #[default]
     Starting,
-    /// The disk is empty, corrupt or provably old, so it is no source for a peer's recovery.
+    /// The disk is empty, or has lost data that it cannot name.
     Rebuilding,
     /// The disk has completed `init` or an earlier recovery.
     Recovering,
     Active,
+}
+
+impl Phase {
+    pub fn has_data(self) -> bool {
+        matches!(self, Self::Recovering | Self::Active)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochStatus {
+    pub number: EpochNumber,
+    /// The sender is a member of that epoch, and its disk has every refusal.
+    pub is_synced: bool,
+    /// The sender knows the records through this slot, unless its ledger node omits them.
+    pub followed_slot: Slot,
+    /// The newest final slot that the sender's ledger node has reported.
+    pub final_slot: Slot,
+}
+
+/// The sender's own emergency stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopStatus {
+    pub id: StopId,
+    /// No vote of the sender lands after this slot. It is `None` until the sender is active and its log has the stop.
+    pub expiry_slot: Option<Slot>,
 }
 
 /// The values from which the receiver bounds the sender's clock. All are in microseconds.
@@ -50,10 +76,7 @@ pub struct Heartbeat {
     pub silent: ExecutorSet,
     /// The executors, the sender included, that it knows to have an emergency stop.
     pub stopped: ExecutorSet,
-    /// The sequence of the sender's newest synced progress record. It counts only while the sender is active.
-    pub log_sequence: u64,
-    /// How far the sender has seen the receiver's log. It is sent only to a receiver that is not active.
-    pub seen_position: Option<LogPosition>,
+    pub epoch: EpochStatus,
     /// The number of outcomes that the sender has synced, and the highest slot in which one landed.
     pub outcome_count: u64,
     pub highest_outcome_slot: Slot,
@@ -74,15 +97,15 @@ impl Heartbeat {
 /// The fields of a heartbeat that are usually empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatExtension {
-    /// The sender's disk is no source for a recovery. Unlike the phase, this shows before the sender has an incarnation.
-    pub is_disk_incomplete: bool,
-    /// The id of the sender's own emergency stop.
-    pub stop_id: Option<StopId>,
-    /// The newest landing that the sender did not vote for, since it was last in contact with more than a quorum.
-    pub unvoted_landing: Option<UnvotedLanding>,
+    pub stop: Option<StopStatus>,
+    /// The digest of the record that the sender knows after its epoch, and has not decided.
+    pub candidate_digest: Option<u64>,
+    /// The sender needs a record, which should leave these executors outside the in-sync set.
+    pub proposal: Option<ExecutorSet>,
+    /// The digest of the record that the sender has built from the receiver's proposal.
+    pub endorsement: Option<u64>,
+    /// An operator has forced the sender's recovery.
+    pub is_forced: bool,
     /// See [`View::retention_watermark`](super::View::retention_watermark).
     pub retention_watermark: Slot,
 }
-
-/// A landing for which an executor did not vote: its outcome has another status, or lacks the action that a voter's has.
-pub type UnvotedLanding = (Slot, IntentKey);

@@ -23,6 +23,7 @@ mod packet;
 mod persistent_state;
 mod request;
 mod spending;
+mod stop_history;
 mod summary;
 mod unfinished;
 mod view;
@@ -42,16 +43,15 @@ pub use driver::{
 pub use frame::{Frame, decode_frame};
 pub use header::{HeaderCodec, PROTOCOL_VERSION};
 pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
-pub use heartbeat::{ClockSample, Heartbeat, HeartbeatExtension, Phase, UnvotedLanding};
+pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, StopStatus};
 pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
 pub use membership::Membership;
 pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
 pub use packet::PacketCodec;
-pub use persistent_state::{
-    Checkpoint, InheritedDamage, LogPosition, MAX_START_COUNT, PersistentState, StopId, StopIds, StorePosition,
-};
+pub use persistent_state::{Checkpoint, InheritedDamage, MAX_START_COUNT, PersistentState, StorePosition};
 use serde::Serialize;
 pub use spending::{Counter, Counters, SpendingReport};
+pub use stop_history::{StopHistory, StopId};
 pub use summary::{RequestSummary, SignatureHead};
 pub use unfinished::UnfinishedIntent;
 pub use view::View;

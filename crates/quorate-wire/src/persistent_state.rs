@@ -3,24 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quorate_rules::{FeePayerTable, Incarnation, Incarnations};
-use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_rules::{EpochKnowledge, EpochNumber, FeePayerTable, Incarnation, Incarnations};
+use quorate_types::{MAX_EXECUTOR_COUNT, Slot};
 use serde::{Deserialize, Serialize};
+
+use crate::StopHistory;
 
 /// How many of its own starts an executor remembers. A peer that was away for more copies every outcome.
 pub const MAX_START_COUNT: usize = 32;
-
-/// Identifies one stop command at one executor. An adopted stop keeps its id.
-pub type StopId = u64;
-
-pub type StopIds = [Option<StopId>; MAX_EXECUTOR_COUNT];
-
-/// A point in an executor's log. A peer that has seen a later one than the disk holds proves the disk old.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogPosition {
-    pub incarnation: Incarnation,
-    pub sequence: u64,
-}
 
 /// A point in an executor's outcome store. The incarnation qualifies it, because a rollback reuses counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,16 +37,12 @@ pub struct Checkpoint {
 /// The default is the state of an empty or corrupt disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PersistentState {
-    /// The disk has completed `init` or a recovery, and no peer has proven it old.
+    /// The disk has completed `init` or a start.
     pub is_complete: bool,
-    /// The disk may be stale: recovery met a landing that the replying peers did not know either, or the log has a
-    /// gap. A cold start then needs every peer's reply, and at least a quorum of them.
-    pub has_unknown_landing: bool,
     pub incarnations: Incarnations,
-    /// The position of this record, or of the last one written after a recovery.
-    pub log_position: LogPosition,
-    /// How far each peer's log was seen.
-    pub seen_positions: [LogPosition; MAX_EXECUTOR_COUNT],
+    pub epochs: EpochKnowledge,
+    /// The epoch in which the disk completed its last start or join, unless it has since lost data.
+    pub copied_number: Option<EpochNumber>,
     /// Recovery copies each peer's outcomes from here. This disk has the earlier ones, as far as they are retained.
     pub copy_positions: [StorePosition; MAX_EXECUTOR_COUNT],
     /// The length of this executor's outcome store at each start, oldest first.
@@ -70,18 +56,8 @@ pub struct PersistentState {
     pub fee_payers: FeePayerTable,
     /// It was read before a sync of the store that `outcome_count` covers.
     pub checkpoint: Option<Checkpoint>,
-    /// An operator has stopped this executor since its last recovery ended, so the stop is not from an old copy.
-    pub has_new_stop: bool,
     pub inherited_damage: InheritedDamage,
-    /// Another disk has run as this executor since this one's last recovery, or may have. A cold start then needs every
-    /// peer's reply, and at least a quorum of them.
-    pub is_possibly_old: bool,
-    /// The id of each executor's newest known stop, whether or not it is still applied.
-    pub stop_ids: StopIds,
-    /// What `stop_ids` held at the last resume.
-    pub revoked_stop_ids: StopIds,
-    /// The peers that had replied when a recovery met an unknown landing. One of their disks may be the stale one.
-    pub suspect_sources: ExecutorSet,
+    pub stops: StopHistory,
     /// The progress from which too few peers have compared their landings with this executor's.
     pub uncompared_start: Option<Checkpoint>,
     /// The part of the store whose landings may lack details that a peer has.
@@ -91,7 +67,7 @@ pub struct PersistentState {
 impl PersistentState {
     /// Returns the state of a disk that `init` has formatted and no process has written to.
     pub fn from_init() -> Self {
-        Self { is_complete: true, ..Self::default() }
+        Self { is_complete: true, copied_number: Some(0), ..Self::default() }
     }
 
     pub fn record_start(&mut self, start: StorePosition) {

@@ -1,6 +1,9 @@
 //! The summary of the cluster that shards act on.
 
+use quorate_rules::EpochNumber;
 use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+
+use crate::StopId;
 
 /// The state of the cluster as far as it affects policy and deadlines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,12 +57,16 @@ pub struct View {
     pub is_majority_stopped: bool,
     /// Whether this executor has an emergency stop. It is `None` while a peer may still rely on the opposite.
     pub acknowledged_stop: Option<bool>,
-    /// A stop on this disk may not bind the executor's next start, and so does not count toward a majority.
-    pub may_be_temporary_disk: bool,
+    /// The id of this executor's stop, once every member has stored it and nothing can land any more.
+    pub final_stop: Option<StopId>,
+    /// For operators. A shard acts on its [`Membership`](crate::Membership) instead.
+    pub epoch_number: EpochNumber,
+    pub members: ExecutorSet,
+    pub synced_members: ExecutorSet,
+    /// The blocks are so far behind the state feed that this executor may not vote on a current pin.
+    pub is_fenced: bool,
     /// The peers that are heard, have a complete disk, and have not recently waited seconds for a sync.
     pub working_disks: ExecutorSet,
     /// The monotonic time from which this executor sends no transaction, because it may have missed a majority's stop.
     pub lease_end_us: u64,
-    /// The blocks show that another quorum is voting. This executor then decides no intent.
-    pub has_second_quorum: bool,
 }

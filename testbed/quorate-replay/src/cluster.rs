@@ -170,7 +170,6 @@ impl ReplayCluster {
                 });
             }
             Task::Activate => self.spawn_task(index, async |node| node.activate().await),
-            Task::RescanBlocks { .. } => unreachable!("the replay's stores are verified"),
             Task::AdoptDocument(_) | Task::ReportWait(_) => {}
         }
     }

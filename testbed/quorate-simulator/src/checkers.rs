@@ -36,7 +36,7 @@ pub enum Guarantee {
     /// A sender has heard from a quorum since the trigger.
     SilentMinority,
     /// A stopped executor neither sends nor contributes a vote. Once a majority has confirmed a stop, no executor
-    /// sends.
+    /// sends. Once it is final, nothing lands.
     FinalStop,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
     GaplessScan,
@@ -86,11 +86,6 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     let cap_error = check_cap_is_kept(history).and_then(|()| check_cap_is_refunded(history)).err();
     let cap_violation = cap_error.map(|description| Violation { guarantee: Guarantee::SpendingCaps, description });
     CHECKERS.iter().filter_map(find_violation).chain(cap_violation).collect()
-}
-
-/// Returns whether a rollback beyond the fault model may have erased a refusal of `intent`.
-fn may_lose_refusal(history: &History, intent: &IntentHistory) -> bool {
-    intent.calls.first().is_some_and(|call| history.unsafe_recovery_us >= Some(call.started_us))
 }
 
 fn check_at_most_once(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
@@ -150,7 +145,7 @@ fn check_deadline(history: &History, _: IntentKey, intent: &IntentHistory) -> Re
 
 fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
     let landing = history.iter_landings(key).next();
-    if landing.is_some() && !intent.refusal_holders.is_empty() && !may_lose_refusal(history, intent) {
+    if landing.is_some() && !intent.refusal_holders.is_empty() {
         return Err(format!("executors={:?} stored a refusal of landing={landing:?}", intent.refusal_holders));
     }
     for (call, given) in intent.iter_answers() {
@@ -167,7 +162,7 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
                     && (is_other_action || !is_conflict)
             }
             (OutcomeStatus::Submitted { .. }, None) => false,
-            (OutcomeStatus::Refused { .. }, Some(_)) => may_lose_refusal(history, intent),
+            (OutcomeStatus::Refused { .. }, Some(_)) => false,
             (OutcomeStatus::Refused { .. }, None) => true,
         };
         if !is_true || outcome.key != key {
@@ -192,7 +187,7 @@ fn is_answer_durable(history: &History, intent: &IntentHistory, given: &GivenAns
     (given.outcome_holders | acceptors).len() >= history.quorum_size || may_have_abstainers && !acceptors.is_empty()
 }
 
-fn check_agreed_refusal(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+fn check_agreed_refusal(_: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
     let answered = intent.iter_answers().filter_map(|(call, given)| match &given.answer {
         Answer::Final { outcome, .. } if outcome.get_signature().is_none() && !call.request.flags.is_dry_run => {
             Some(outcome)
@@ -202,8 +197,8 @@ fn check_agreed_refusal(history: &History, _: IntentKey, intent: &IntentHistory)
     let mut refusals = intent.stored_refusals.iter().chain(answered);
     let first = refusals.next();
     match refusals.find(|&other| Some(other) != first) {
-        Some(other) if !may_lose_refusal(history, intent) => Err(format!("refusals differ: {first:?} and {other:?}")),
-        _ => Ok(()),
+        Some(other) => Err(format!("refusals differ: {first:?} and {other:?}")),
+        None => Ok(()),
     }
 }
 
@@ -214,9 +209,8 @@ fn check_durable_answers(history: &History, _: IntentKey, intent: &IntentHistory
         return Err(format!("too few disks hold {given:?}"));
     }
     let first_final_us = finals.map(|given| given.time_us).min().unwrap_or(u64::MAX);
-    let is_covered = !may_lose_refusal(history, intent);
     for (call, given) in answers.filter(|(_, given)| given.answer == Answer::Unknown) {
-        if !call.is_query || call.started_us > first_final_us && is_covered {
+        if !call.is_query || call.started_us > first_final_us {
             return Err(format!("{given:?} after a final answer at time_us={first_final_us}"));
         }
     }
@@ -249,6 +243,7 @@ fn find_stop_times_us(history: &History, time_us: u64) -> [Option<u64>; MAX_EXEC
     for &(event_us, executor, event) in history.stop_events.iter().take_while(|event| event.0 <= time_us) {
         match event {
             StopEvent::Confirmed => _ = times_us[executor].get_or_insert(event_us),
+            StopEvent::Final { .. } => {}
             StopEvent::Resumed => times_us[executor] = None,
             StopEvent::DiskLost => lost.insert(executor),
         }
@@ -259,9 +254,22 @@ fn find_stop_times_us(history: &History, time_us: u64) -> [Option<u64>; MAX_EXEC
     times_us
 }
 
-fn check_final_stop(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
-    for send in intent.sends.iter().filter(|_| !history.stop_events.is_empty() && history.unsafe_recovery_us.is_none())
-    {
+/// Returns when a stop became final that no resume since its command precedes `time_us`.
+fn find_final_stop_us(history: &History, time_us: u64) -> Option<u64> {
+    let events = || history.stop_events.iter().take_while(|event| event.0 <= time_us);
+    let resumed_us = events().filter(|event| event.2 == StopEvent::Resumed).map(|event| event.0).last();
+    let is_in_force =
+        |event: StopEvent| matches!(event, StopEvent::Final { command_us } if resumed_us < Some(command_us));
+    events().find(|event| is_in_force(event.2)).map(|event| event.0)
+}
+
+fn check_final_stop(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    for landing in history.iter_landings(key) {
+        if let Some(final_us) = find_final_stop_us(history, landing.arrived_us) {
+            return Err(format!("{landing:?} after a stop that was final at time_us={final_us}"));
+        }
+    }
+    for send in intent.sends.iter().filter(|_| !history.stop_events.is_empty() && !history.may_lose_majority_stop) {
         let times_us = find_stop_times_us(history, send.time_us);
         let is_stopped = |executor: usize, time_us| times_us[executor].is_some_and(|stopped_us| stopped_us < time_us);
         let stopped_count = (0..MAX_EXECUTOR_COUNT).filter(|&executor| is_stopped(executor, send.time_us)).count();
@@ -283,11 +291,9 @@ fn check_scan_gaps(history: &History, key: IntentKey, intent: &IntentHistory) ->
     gap.map_or(Ok(()), |(executor, _)| Err(format!("executor={executor} recovered without the landing")))
 }
 
-fn check_alarms(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+fn check_alarms(_: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
     match intent.reports.iter().find(|(_, event)| *event == Event::Contradiction) {
-        Some((executor, _)) if !may_lose_refusal(history, intent) => {
-            Err(format!("contradiction at executor={executor}"))
-        }
-        _ => Ok(()),
+        Some((executor, _)) => Err(format!("contradiction at executor={executor}")),
+        None => Ok(()),
     }
 }

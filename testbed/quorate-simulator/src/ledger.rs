@@ -77,8 +77,6 @@ pub struct Ledger {
     random: ChaCha8Rng,
     /// Whether leaders queue copies and put them into abandoned blocks.
     pub(crate) is_unreliable: bool,
-    /// A rescan gets no block before this slot.
-    pub(crate) first_kept_slot: Slot,
     /// In order of arrival.
     pub landings: Vec<LandedTransaction>,
     /// The executions in abandoned blocks, in order of arrival.
@@ -106,7 +104,6 @@ impl Ledger {
             schedule,
             random,
             is_unreliable: true,
-            first_kept_slot: 0,
             landings,
             abandoned,
             records: Vec::new(),

@@ -9,6 +9,7 @@ pub mod checkers;
 mod client;
 mod costs;
 mod environment;
+mod epoch_records;
 mod executor;
 mod fault;
 mod history;
@@ -23,6 +24,7 @@ mod world;
 
 pub use client::{CallId, Hedging, Pin, Trigger};
 pub use costs::Costs;
+pub use epoch_records::RECORD_IDENTITY;
 pub use fault::{Fault, FaultKind, RollbackScope};
 pub use history::{History, IntentHistory, StopEvent};
 pub use ledger::{ChainSettings, LandedRecord, Reception};

@@ -2,7 +2,7 @@
 
 use quorate_membership::MembershipTracker;
 use quorate_spending::CapUsage;
-use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome};
 use quorate_wire::NodeState;
 use rand::Rng;
 
@@ -37,6 +37,8 @@ pub struct World {
     faults: Vec<Option<Fault>>,
     /// The executors that have lost synced data and have not completed a recovery since.
     damaged: ExecutorSet,
+    /// The last start of each executor that a clone may have superseded.
+    cloned_starts: [Option<u32>; MAX_EXECUTOR_COUNT],
 }
 
 impl World {
@@ -58,6 +60,7 @@ impl World {
             clients: Clients::default(),
             faults: Vec::new(),
             damaged: ExecutorSet::EMPTY,
+            cloned_starts: Default::default(),
         };
         world.update_conditions();
         world
@@ -113,6 +116,13 @@ impl World {
     pub fn set_stopped(&mut self, targets: ExecutorSet, is_stopped: bool) {
         for target in targets.iter() {
             self.environment.schedule_event(0, Event::Machine(target, Input::SetStopped(is_stopped)));
+        }
+    }
+
+    /// Forces the recovery of those of `targets` that are running, as one call of `quorate recover --force` does.
+    pub fn force_recovery(&mut self, targets: ExecutorSet) {
+        for target in targets.iter() {
+            self.environment.schedule_event(0, Event::Machine(target, Input::ForceRecovery));
         }
     }
 
@@ -182,6 +192,7 @@ impl World {
                 Event::Machine(machine, input) => self.deliver_input(machine, None, input),
                 Event::Process(id, input) => self.deliver_input(id.machine, Some(id), input),
                 Event::Submission(process, transaction) => self.environment.deliver_transaction(process, transaction),
+                Event::Record(bytes) => self.environment.deliver_record(bytes),
                 Event::Client(event) => self.clients.handle_event(&mut self.environment, event),
                 Event::SlotEnd => {
                     for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
@@ -210,17 +221,22 @@ impl World {
     fn deliver_input(&mut self, machine: MachineIndex, id: Option<ProcessId>, input: Input) {
         let process = self.machines[machine].process.as_mut();
         let Some(process) = process.filter(|process| id.is_none_or(|id| id == process.id)) else { return };
-        let was_active = process.is_active();
         process.handle_input(&mut self.environment, input);
         if process.has_exited {
             self.stop_process(machine, false);
-        } else if !was_active && process.is_active() && self.damaged.contains(machine.min(MAX_EXECUTOR_COUNT)) {
-            let sources = process.get_recovery_sources();
-            let quorum_size = self.environment.history.quorum_size;
-            if sources.active.len() < quorum_size && (sources.all - self.damaged).len() < quorum_size {
-                self.environment.history.unsafe_recovery_us = Some(self.environment.now_us);
+        } else if self.damaged.contains(machine.min(MAX_EXECUTOR_COUNT)) && process.is_active() {
+            let (tracker, history) = (process.get_tracker(), &mut self.environment.history);
+            let sources = tracker.get_start_sources();
+            history.may_lose_majority_stop |=
+                sources.active.len() < history.quorum_size && (sources.all - self.damaged).len() < history.quorum_size;
+            // The original of a clone counts until it has started again.
+            let is_repaired = tracker.is_synced() || !tracker.get_members().contains(machine);
+            if is_repaired
+                && self.cloned_starts[machine] != Some(process.id.start_number)
+                && self.environment.conditions[machine].clone_peers.is_none()
+            {
+                self.damaged.remove(machine);
             }
-            self.damaged.remove(machine);
         }
     }
 
@@ -263,8 +279,13 @@ impl World {
     }
 
     /// Applies `fault`. A target keeps its data if the loss would leave fewer than a quorum of disks, or an outcome without a copy.
-    pub fn apply_fault(&mut self, fault: Fault) -> FaultId {
+    pub fn apply_fault(&mut self, mut fault: Fault) -> FaultId {
         self.environment.print_trace("world", format_args!("apply {fault:?}"));
+        if let FaultKind::Clone { .. } = fault.kind {
+            let has_clone = |target: ExecutorIndex| self.environment.conditions[target].clone_peers.is_some();
+            let targets = fault.targets - fault.targets.filter(has_clone);
+            fault.targets = targets.filter(|target| self.tolerates_disk_loss(target));
+        }
         for target in fault.targets.iter() {
             if fault.kind.kills_targets() {
                 self.stop_process(target, fault.kind == FaultKind::PowerLoss);
@@ -324,7 +345,10 @@ impl World {
             FaultKind::Wipe => *disk = Disk::default(),
             FaultKind::CorruptLog => disk.log.damage_records(&mut self.environment.random),
             FaultKind::Rollback { snapshot_index, scope } => disk.restore_snapshot(&snapshots[snapshot_index], scope),
-            _ => self.machines[MAX_EXECUTOR_COUNT + target].disk = self.copy_disk(target),
+            _ => {
+                self.environment.history.may_lose_majority_stop = true;
+                self.machines[MAX_EXECUTOR_COUNT + target].disk = self.copy_disk(target);
+            }
         }
     }
 
@@ -344,24 +368,6 @@ impl World {
     /// Damages the log of `target`, which is down, except its newest `intact_count` records.
     pub fn damage_log_start(&mut self, target: ExecutorIndex, intact_count: usize) {
         self.machines[target].disk.log.damage_start(intact_count);
-    }
-
-    /// Makes the data directory of `target`, which is down, a copy that its next process recognizes.
-    pub fn move_disk(&mut self, target: ExecutorIndex) {
-        self.machines[target].disk.has_moved = true;
-    }
-
-    /// Gives `target`, which is down, a log of a release without a digest, and a store that lacks `missing_key`.
-    pub fn mix_earlier_disk(&mut self, target: ExecutorIndex, missing_key: IntentKey) {
-        let disk = &mut self.machines[target].disk;
-        disk.is_store_unverified = true;
-        disk.store.remove_outcome(missing_key);
-        disk.log.remove_incomplete_sequences();
-    }
-
-    /// Makes the ledger's nodes purge the blocks before `slot`, which every scanner has followed.
-    pub fn purge_blocks(&mut self, slot: Slot) {
-        self.environment.history.ledger.first_kept_slot = slot;
     }
 
     /// Exchanges the disk of `target`, which is down, for an empty one. Returns the first for [`World::mount_disk`].
@@ -429,6 +435,9 @@ impl World {
         for index in all.iter().filter(|&index| earlier[index].is_stop_requested != conditions[index].is_stop_requested)
         {
             self.set_stopped(ExecutorSet::from_index(index), conditions[index].is_stop_requested);
+        }
+        for index in all.iter().filter(|&index| earlier[index].clone_peers.is_some()) {
+            self.cloned_starts[index] = Some(self.machines[index].start_count);
         }
         for machine in 0..self.machines.len() {
             let index = to_executor_index(machine);

@@ -189,32 +189,6 @@ fn progress_that_is_the_only_frame_left_still_identifies_its_store() {
     assert!(!check_start(&own).unwrap().is_complete);
 }
 
-#[test]
-fn overwritten_sectors_in_both_copies_of_the_last_frame_are_not_a_torn_write() {
-    for is_protected in [false, true] {
-        let root = tempfile::tempdir().unwrap();
-        let path = root.path().join("log/000000000001.segment");
-        // This log has no witness, as after a reboot.
-        let directory = open_directory(root.path()).unwrap();
-        let (log, _) = Log::open(&directory, IgnoringListener).unwrap();
-        directory.claim_location().unwrap();
-        let mut batch = RecordBatch::new();
-        batch.push_with(|output| LogRecord::Outcome(create_outcome(0)).encode(output));
-        let ticket = log.append_mirrored(&batch);
-        log.sync().unwrap();
-        directory.renew_location(if is_protected { ticket } else { 0 }).unwrap();
-        drop((log, directory));
-        // This erases both copies, and the empty frame that a crash would have prevented.
-        let mut bytes = fs::read(&path).unwrap();
-        bytes.chunks_mut(BLOCK_BYTES).for_each(|block| block[..512].fill(0));
-        fs::write(path, bytes).unwrap();
-        for _ in 0..2 {
-            let (_, _, replay) = start_files(root.path()).unwrap();
-            assert_eq!((replay.outcomes.len(), replay.has_disk_moved), (0, is_protected));
-        }
-    }
-}
-
 /// Fills the segment in which the log's fingerprint ends, lets the retention run, and returns whether a copy is complete.
 /// The log's progress has `logged_floor`. With `merges_index`, the index no longer lists the dropped outcomes.
 fn check_copy_after_retention(logged_floor: u64, merges_index: bool) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_ledger::LedgerError;
-use quorate_transaction::{Address, compute_fee_lamports};
+use quorate_transaction::{Address, RECORD_FEE_LAMPORTS, compute_fee_lamports};
 
 use super::{IdleBalances, LedgerReport, LedgerState};
 
@@ -52,6 +52,13 @@ fn has_new_shortfall(previous: &BTreeMap<Address, u64>, current: &BTreeMap<Addre
 }
 
 impl LedgerReport {
+    /// Returns whether `record_payer` is known to lack the fee of a record.
+    pub fn lacks_record_fee(&self, record_payer: &Address) -> bool {
+        self.fee_payer_balances
+            .get(record_payer)
+            .is_some_and(|&lamports| lamports < self.min_balance_lamports + RECORD_FEE_LAMPORTS)
+    }
+
     /// Returns `None` until the balance is read, and on a ledger without balances.
     pub fn is_funded(&self, fee_payer: &Address) -> Option<bool> {
         self.fee_payer_balances.get(fee_payer).map(|&lamports| lamports >= self.min_balance_lamports)

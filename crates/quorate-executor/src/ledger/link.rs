@@ -38,6 +38,10 @@ impl LedgerState {
         self.report.lock().clone()
     }
 
+    pub fn get_link_status(&self) -> LinkStatus {
+        self.report.lock().link
+    }
+
     /// Returns the newest slot that the ledger is known to have completed.
     pub fn get_ledger_slot(&self) -> Slot {
         self.ledger_slot.load(Ordering::Relaxed).max(self.get_newest_slot().unwrap_or(0))

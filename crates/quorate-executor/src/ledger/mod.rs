@@ -8,6 +8,7 @@ mod fallback_blocks;
 mod identity;
 mod idle_balances;
 mod link;
+mod records;
 mod state_feed;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::fallback_blocks::FallbackReaders;
 use self::identity::IdentityCheck;
 pub use self::idle_balances::IdleBalances;
 use self::link::LedgerReport;
+pub use self::records::RecordSigner;
 use self::state_feed::FirstSubscription;
 pub use self::state_feed::{Feed, SubscribingConnection};
 

@@ -49,6 +49,9 @@ fn create_link_settings(config: &ExecutorConfig) -> anyhow::Result<LinkSettings>
     let required_values = [
         ("settings.lifetime_slots", settings.lifetime_slots.to_string()),
         ("settings.max_blockhash_age", settings.max_blockhash_age.to_string()),
+        // Executors that differ in one of these disagree on the epochs.
+        ("fence_slots", config.create_cluster().settings.fence_slots.to_string()),
+        ("record_payer.address", config.record_payer.address.to_string()),
     ];
     let required_values = required_values.into_iter().chain(config.ledger.list_shared_values());
     let ip_and_udp_header_bytes = if config.listen.peer.is_ipv4() { 28 } else { 48 };

@@ -37,7 +37,7 @@ impl Tasks {
         let [count, highest_slot, cause] = alarm_values;
         let subject =
             alarm_subject.try_into().map_err(|_| io::Error::other("expected an alarm_subject of 64 bytes"))?;
-        let is_restored = driver.disk.directory.has_moved() || self.node.has_lost_history();
+        let is_restored = self.node.has_lost_history();
         driver.alarms.adopt_record(AlarmRecord { count, highest_slot, cause, subject }, is_restored);
         Ok(driver.disk.store.merge_names(names).map(drop)?)
     }

@@ -4,7 +4,6 @@ mod annotations;
 mod block_audit;
 mod catch_up;
 mod landing_audit;
-mod rescan;
 mod solana;
 
 use std::collections::BTreeSet;
@@ -63,6 +62,7 @@ impl Tasks {
         for fallback_index in tasks.node.get_driver().ledger.list_fallback_readers() {
             tasks.spawn("fallback-blocks", Placement::Any, move |tasks| {
                 tasks.node.get_driver().ledger.follow_fallback_blocks(fallback_index, |block| {
+                    tasks.node.scan_records(get_block_time(&block), &block.records);
                     block_on(tasks.node.record_landings(get_block_time(&block), iter_entries(&block)));
                 })
             });
@@ -74,7 +74,9 @@ impl Tasks {
         }
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
-            driver.ledger.poll_balances(idle_balances, || driver.builder.load().get_fee_payer_addresses().to_vec())
+            driver.ledger.poll_balances(idle_balances, || {
+                [driver.builder.load().get_fee_payer_addresses(), &[driver.record_signer.get_address()]].concat()
+            })
         });
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
         tasks.spawn("disk-space", Placement::Any, |tasks| {
@@ -121,10 +123,6 @@ impl Tasks {
                     if self.node.get_driver().ledger.lacks_receipts() { Placement::Any } else { Placement::Idle };
                 self.spawn("block-scanner", placement, move |tasks| tasks.scan_blocks(followed_slot));
             }
-            Task::RescanBlocks { slots } => self.spawn("block-rescan", Placement::Any, move |tasks| {
-                tasks.rescan_blocks(slots);
-                Ok(())
-            }),
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
                 tasks.early_connections.lock().clear();
                 tasks.node.get_driver().disk.directory.record_location()?;
@@ -177,11 +175,14 @@ impl Tasks {
 
     fn scan_blocks(&self, followed_slot: Slot) -> anyhow::Result<()> {
         let (driver, node) = (self.node.get_driver(), Arc::clone(&self.node));
-        let is_watched = move |fee_payer: &Address| node.get_fee_payers().watched.contains(fee_payer.as_array());
+        let record_payer = driver.record_signer.get_address();
+        let is_watched = move |fee_payer: &Address| {
+            *fee_payer == record_payer || node.get_fee_payers().watched.contains(fee_payer.as_array())
+        };
         let node = Arc::clone(&self.node);
         let list_keys = move || {
             let mut addresses: BTreeSet<_> = node.get_fee_payers().watched.iter().map(|&bytes| bytes.into()).collect();
-            addresses.extend(node.get_driver().builder.load().iter_key_addresses());
+            addresses.extend(node.get_driver().builder.load().iter_key_addresses().chain([record_payer]));
             addresses.into_iter().collect()
         };
         if let Some(solana) = driver.ledger.get_solana() {
@@ -195,6 +196,7 @@ impl Tasks {
             if !self.node.is_ready() {
                 self.queue_stored_landings(&block);
             }
+            self.node.scan_records(get_block_time(&block), &block.records);
             block_on(self.node.scan_block(get_block_time(&block), iter_entries(&block)));
             Ok(())
         })

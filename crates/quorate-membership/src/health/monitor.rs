@@ -49,6 +49,7 @@ pub struct HealthInput {
     pub has_damaged_outcomes: bool,
     pub has_ledger_errors: bool,
     pub is_fee_payer_unfunded: bool,
+    pub is_record_payer_unfunded: bool,
     /// Any fee payer, and not only the default one, can pay a fee.
     pub has_funded_fee_payer: bool,
     /// `ledger_round_trip_us` is that of reads, and delays no transaction.
@@ -125,7 +126,7 @@ impl HealthMonitor {
         // Without a quorum of peers no clock has a bound, and the clocks are not the cause.
         let has_quorum = cluster.find_quorum_delay_us(view.inactive).is_some();
         report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
-        report.conditions.insert_if(view.has_second_quorum, Condition::SecondQuorum);
+        report.conditions.insert_if(view.is_fenced, Condition::Fenced);
         tracker.set_health_report(report);
         members[own_index] = MemberHealth {
             report,
@@ -159,6 +160,7 @@ impl HealthMonitor {
         let is_behind = input.ledger_slot > input.followed_slot + MAX_BLOCK_LAG_SLOTS
             || input.final_slot > input.followed_slot + MAX_FINAL_LAG_SLOTS;
         conditions.insert_if(input.is_ready && is_behind, Condition::BlocksBehind);
+        conditions.insert_if(input.is_record_payer_unfunded, Condition::UnfundedRecordPayer);
         conditions.insert_if(input.has_ledger_errors, Condition::LedgerErrors);
         conditions.insert_if(input.has_alarm, Condition::Alarm);
         conditions.insert_if(input.is_disk_low, Condition::DiskLow);

@@ -7,9 +7,11 @@
 //! A paused virtual machine may not count the pause on any clock. The peers' clocks then appear to have jumped, and the
 //! first heartbeat that shows this discards all bounds.
 
-use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
-use quorate_wire::ClockSample;
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_wire::{ClockSample, Cluster};
 use smallvec::SmallVec;
+
+use super::view::Peer;
 
 /// Bounds widen by one microsecond per this many: 50 parts per million of drift.
 const DRIFT_DIVISOR: u64 = 20_000;
@@ -19,6 +21,47 @@ const MAX_BOUND_WIDTH_US: i64 = 2_000_000;
 pub const CLOCK_TOLERANCE_US: u64 = 50_000;
 /// A heartbeat that contradicts the bounds by more than this shows a pause of the local clock, and not a slew.
 const PAUSE_TOLERANCE_US: u64 = 10_000;
+
+/// A peer's clock is left out after this much silence, if a quorum of clocks remains.
+const CLOCK_EXPIRY_US: u64 = 10_000_000;
+
+#[derive(Default)]
+pub(super) struct ClusterClock {
+    /// The last bounded value of cluster time minus the monotonic clock.
+    pub offset_us: Option<i64>,
+    backward_steps: BackwardSteps,
+}
+
+impl ClusterClock {
+    /// Returns the earliest and the latest that cluster time minus the monotonic clock can be, if enough clocks agree.
+    pub fn update_bounds_us(
+        &mut self,
+        now_us: u64,
+        cluster: &Cluster,
+        peers: &[Peer; MAX_EXECUTOR_COUNT],
+        own_offset_us: i64,
+    ) -> Option<(i64, i64)> {
+        let (own_index, quorum_size) = (cluster.get_own_index(), cluster.get_quorum_size());
+        let clocks = peers.each_ref().map(|peer| &peer.clock);
+        let steps_us = self.backward_steps.update_steps(clocks, (own_index, own_offset_us), quorum_size);
+        let find_bounds_us = |contributors: ExecutorSet| {
+            let get_bounds_us = |peer: ExecutorIndex| {
+                Some((peer, clocks[peer].bound_wall_offset_us(2 * cluster.get_delay_us(own_index, peer))?))
+            };
+            let own_bounds_us = (own_index, (own_offset_us, own_offset_us));
+            let bounds_us = contributors.iter().filter_map(get_bounds_us).chain([own_bounds_us]).map(
+                |(index, (low_us, high_us))| {
+                    (low_us.saturating_add(steps_us[index]), high_us.saturating_add(steps_us[index]))
+                },
+            );
+            find_cluster_bounds_us(bounds_us, self.offset_us, quorum_size)
+        };
+        let recent = cluster.peers.filter(|peer| peers[peer].is_heard_within(now_us, CLOCK_EXPIRY_US));
+        let bounds_us = find_bounds_us(recent).or_else(|| find_bounds_us(cluster.peers));
+        self.offset_us = bounds_us.map(|(_, latest_us)| latest_us).or(self.offset_us);
+        bounds_us
+    }
+}
 
 /// What is known of one peer's clock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -110,7 +153,7 @@ impl PeerClock {
 /// Undoes a wall clock's backward step until a quorum of clocks agrees with its result. Two of three reachable clocks
 /// would otherwise move the median, and extend every deadline.
 #[derive(Default)]
-pub(super) struct BackwardSteps {
+struct BackwardSteps {
     /// Each executor's wall clock minus its monotonic clock, when it last agreed with a quorum.
     agreed_offsets_us: [Option<i64>; MAX_EXECUTOR_COUNT],
 }
@@ -150,7 +193,7 @@ fn compute_difference_us(left_us: u64, right_us: u64) -> i64 {
 ///
 /// Clocks agree if one offset between the medians is near the bounds of each. Equal clocks behind links of different
 /// delays have different bounds.
-pub(super) fn find_cluster_bounds_us(
+fn find_cluster_bounds_us(
     bounds_us: impl Iterator<Item = (i64, i64)>,
     previous_us: Option<i64>,
     quorum_size: usize,

@@ -3,7 +3,7 @@
 //! The configuration may lack a fee payer after a restart, so only the log keeps it watched. A new address is therefore
 //! appended before any vote can use it, and synced before a report names it.
 
-use quorate_rules::{FeePayerAddress, FeePayerReport};
+use quorate_rules::{FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTable, LogSequence};
 use quorate_types::{ExecutorIndex, Slot};
 use quorate_wire::Phase;
 
@@ -12,11 +12,26 @@ use super::{Effect, MembershipTracker};
 /// Two active executors repeat an unchanged report this often. Any others send one with each heartbeat.
 const REPORT_INTERVAL_US: u64 = 500_000;
 
+pub(super) struct FeePayerExchange {
+    lists: FeePayerLists,
+    next_report_us: u64,
+    /// The table of the newest log record.
+    pub appended_table: FeePayerTable,
+    /// The record whose sync the next report waits for.
+    sequence: LogSequence,
+}
+
+impl FeePayerExchange {
+    pub fn new(table: &FeePayerTable) -> Self {
+        Self { lists: FeePayerLists::default(), next_report_us: 0, appended_table: table.clone(), sequence: 0 }
+    }
+}
+
 impl MembershipTracker {
     /// Sets the fee payers whose keys this executor has.
     pub fn set_fee_payers(&mut self, addresses: &[FeePayerAddress]) {
         self.progress.fee_payers.set_configured(self.cluster.get_own_index(), addresses);
-        self.next_fee_payer_report_us = 0;
+        self.fee_payers.next_report_us = 0;
         self.publish_fee_payers();
     }
 
@@ -26,6 +41,10 @@ impl MembershipTracker {
         if *report_us < Some(report.sent_us) {
             *report_us = Some(report.sent_us);
             self.progress.fee_payers.apply_report(sender, report, self.phase != Phase::Active);
+            if self.phase != Phase::Active && self.peers[sender].is_active() {
+                let unheard = self.cluster.peers.filter(|peer| self.peers[peer].fee_payer_report_us.is_none());
+                self.progress.fee_payers.adopt_confirmations(report, unheard);
+            }
             self.publish_fee_payers();
         }
     }
@@ -42,10 +61,10 @@ impl MembershipTracker {
         let peers = match self.phase {
             // A starting process still uses its predecessor's incarnation, and may have another monotonic clock.
             Phase::Starting => return,
-            _ if self.synced_sequence < self.fee_payer_sequence => return,
-            Phase::Active if now_us < self.next_fee_payer_report_us => self.view.inactive,
+            _ if !self.log.is_synced(self.fee_payers.sequence) => return,
+            Phase::Active if now_us < self.fee_payers.next_report_us => self.view.inactive,
             _ => {
-                self.next_fee_payer_report_us = now_us + REPORT_INTERVAL_US;
+                self.fee_payers.next_report_us = now_us + REPORT_INTERVAL_US;
                 all_peers
             }
         };
@@ -55,23 +74,15 @@ impl MembershipTracker {
         }
     }
 
-    /// Leaves an old disk's table as an empty disk's would be. Its entry for a peer that is down may be from before that
-    /// peer confirmed the present fee payer, and only that peer could correct it.
-    pub(super) fn remove_unheard_reporters(&mut self) {
-        let unheard = self.cluster.peers.filter(|peer| self.peers[peer].fee_payer_report_us.is_none());
-        self.progress.fee_payers.remove_reporters(unheard);
-        self.publish_fee_payers();
-    }
-
     fn publish_fee_payers(&mut self) {
         // Without an incarnation there is no vote and no report, and the incarnation's record will have the table.
-        if self.incarnation.is_some() && !self.appended_fee_payers.covers_table(&self.progress.fee_payers) {
-            self.fee_payer_sequence = self.append_persistent_state();
+        if self.incarnation.is_some() && !self.fee_payers.appended_table.covers_table(&self.progress.fee_payers) {
+            self.fee_payers.sequence = self.append_persistent_state();
         }
         let lists = self.progress.fee_payers.create_lists(self.cluster.get_own_index());
-        if lists != self.fee_payer_lists {
-            self.fee_payer_lists = lists.clone();
-            self.next_fee_payer_report_us = 0;
+        if lists != self.fee_payers.lists {
+            self.fee_payers.lists = lists.clone();
+            self.fee_payers.next_report_us = 0;
             self.effects.push_back(Effect::PublishFeePayers(lists));
         }
     }

@@ -3,6 +3,7 @@
 //! Every progress record has up to [`MAX_LOGGED_COUNT`] of them. Further hashes stay in memory, and the records meanwhile
 //! repeat the positions from before them, so the next recovery copies either those hashes or their outcomes again.
 
+use quorate_rules::EpochNumber;
 use quorate_types::{MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{InheritedDamage, PersistentState, StorePosition};
 
@@ -14,25 +15,21 @@ const MAX_LOGGED_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct UnloggedDamage {
     followed_slot: Slot,
-    scanned_slot: Slot,
     copy_positions: [StorePosition; MAX_EXECUTOR_COUNT],
-    /// The disk was incomplete or suspect, so one of those hashes may stand for an outcome that it once held.
-    pub is_disk_stale: bool,
+    is_complete: bool,
+    copied_number: Option<EpochNumber>,
 }
 
 impl UnloggedDamage {
     pub fn rewind_progress(&self, progress: &mut PersistentState) {
         (progress.followed_slot, progress.copy_positions) = (self.followed_slot, self.copy_positions);
-        progress.is_possibly_old |= self.is_disk_stale;
+        (progress.is_complete, progress.copied_number) = (self.is_complete, self.copied_number);
         if let Some(checkpoint) = &mut progress.checkpoint {
             checkpoint.followed_slot = checkpoint.followed_slot.min(self.followed_slot);
             for (position, &earlier) in checkpoint.copy_positions.iter_mut().zip(&self.copy_positions) {
                 *position = earlier.min(*position);
             }
-            // A stale disk gets the skipped landings from every peer. Its scan would start with the ledger's first block.
-            if !self.is_disk_stale {
-                checkpoint.scanned_slot = checkpoint.scanned_slot.min(self.scanned_slot);
-            }
+            checkpoint.scanned_slot = checkpoint.scanned_slot.min(self.followed_slot);
         }
     }
 }
@@ -41,7 +38,7 @@ impl MembershipTracker {
     /// Adds `hashes` to `damage`, the quarantine. This precedes any copy position after their records.
     pub fn inherit_damage(&mut self, damage: &mut InheritedDamage, hashes: &[u64]) {
         for &hash in hashes {
-            damage.entry(hash).or_insert(self.progress.is_complete && !self.progress.is_possibly_old);
+            damage.entry(hash).or_insert(self.progress.is_complete);
         }
         self.update_logged_damage(damage);
     }
@@ -59,13 +56,12 @@ impl MembershipTracker {
         if damage.len() <= MAX_LOGGED_COUNT {
             (self.progress.inherited_damage, self.unlogged_damage) = (damage.clone(), None);
         } else {
-            let PersistentState { followed_slot, copy_positions, .. } = self.progress;
+            let PersistentState { followed_slot, copy_positions, is_complete, copied_number, .. } = self.progress;
             self.unlogged_damage.get_or_insert(UnloggedDamage {
-                // An unverified store may lack a landing of any slot.
-                followed_slot: if self.recovery.is_store_unverified { 0 } else { followed_slot },
-                scanned_slot: followed_slot,
+                followed_slot,
                 copy_positions,
-                is_disk_stale: false,
+                is_complete,
+                copied_number,
             });
         }
     }

@@ -4,46 +4,54 @@
 //! [`MembershipTracker::get_next_timeout_us`], and after each call carries out the effects, in order.
 
 mod clock;
+mod copies;
+mod epochs;
 mod fee_payers;
 mod inherited_damage;
 mod majority_watermark;
-mod recovery;
+mod member_policy;
 mod recovery_wait;
 mod refusal_copies;
-mod rescan;
-mod second_quorum;
 mod send_lease;
+mod start;
+mod state_log;
 mod stop;
+mod transfers;
 mod view;
 
 use std::collections::VecDeque;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use clock::CLOCK_TOLERANCE_US;
-use quorate_rules::{FeePayerLists, FeePayerReport, FeePayerTable, Incarnation, Incarnations, LogSequence};
+use quorate_rules::{EpochKnowledge, FeePayerLists, FeePayerReport, Incarnation, Incarnations, LogSequence};
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{
-    CatchUpRequest, CatchUpScope, Checkpoint, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension,
-    LogPosition, Membership, PersistentState, Phase, StorePosition, View,
+    CatchUpRequest, Checkpoint, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension, MAX_FEED_LAG_SLOTS,
+    Membership, PersistentState, Phase, StorePosition, View,
 };
 pub use recovery_wait::RecoveryWait;
 pub use send_lease::MAX_LEASE_US;
 use smallvec::SmallVec;
+pub use start::RecoveryStage;
 pub use view::PeerStatus;
 
-use self::clock::{BackwardSteps, PeerClock};
+use self::clock::{ClusterClock, PeerClock};
+use self::copies::Copies;
+use self::epochs::EpochTracker;
+use self::fee_payers::FeePayerExchange;
 use self::inherited_damage::UnloggedDamage;
-use self::recovery::Recovery;
+use self::member_policy::MemberPolicy;
 use self::refusal_copies::RefusalCopies;
-use self::second_quorum::SecondQuorum;
 use self::send_lease::SendLease;
+use self::start::Start;
+use self::state_log::StateLog;
+use self::stop::Stops;
+use self::transfers::Transfers;
 use self::view::Peer;
 
 const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 const PROGRESS_INTERVAL_US: u64 = 100_000;
-/// A peer's clock is left out after this much silence, if a quorum of clocks remains.
-const CLOCK_EXPIRY_US: u64 = 10_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
@@ -52,6 +60,10 @@ pub enum Effect {
     SendHeartbeat {
         peer: ExecutorIndex,
         heartbeat: Heartbeat,
+    },
+    SendEpochs {
+        peers: ExecutorSet,
+        epochs: Box<EpochKnowledge>,
     },
     /// Publish these to the block scanner and the shards before any further effect.
     PublishFeePayers(FeePayerLists),
@@ -67,15 +79,11 @@ pub enum Effect {
     /// Copy the peer's state, then call [`MembershipTracker::handle_catch_up_result`].
     FetchState {
         peer: ExecutorIndex,
-        request: CatchUpRequest,
+        request: Box<CatchUpRequest>,
     },
     /// Pass an empty block of `followed_slot` to every shard, then every later block.
     StartBlockScan {
         followed_slot: Slot,
-    },
-    /// Search these blocks for a landing that the store lacks, then call [`MembershipTracker::handle_rescan_result`].
-    RescanBlocks {
-        slots: RangeInclusive<Slot>,
     },
     /// Abandon the copies in progress, then activate every shard.
     Activate,
@@ -94,6 +102,7 @@ pub struct LocalStatus {
     pub wall_offset_us: i64,
     /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
     pub newest_slot: Option<Slot>,
+    pub final_slot: Slot,
     /// The first bytes of the ledger's genesis hash, or zero while that is unknown.
     pub ledger_id: u32,
     /// See [`Heartbeat::incomplete_slots`].
@@ -104,6 +113,8 @@ pub struct LocalStatus {
     pub is_activated: bool,
     pub is_ledger_reachable: bool,
     pub is_stopped: bool,
+    /// The latest expiry of the unfinished intents that the log and the sources have supplied.
+    pub restored_expiry_slot: Slot,
     /// How long work currently waits for a core or a sync.
     pub backlog_us: u64,
     /// The part of `backlog_us` that is spent waiting for a sync.
@@ -122,94 +133,73 @@ pub struct LocalStatus {
 
 pub struct MembershipTracker {
     cluster: Arc<Cluster>,
+    /// What heartbeats report of the stage of `start`.
     phase: Phase,
     incarnation: Option<Incarnation>,
     progress: PersistentState,
-    recovery: Recovery,
-    unlogged_damage: Option<UnloggedDamage>,
     local: LocalStatus,
     health: HealthReport,
-    fee_payer_lists: FeePayerLists,
-    next_fee_payer_report_us: u64,
-    /// The table of the newest progress record.
-    appended_fee_payers: FeePayerTable,
-    /// The record whose sync the next fee payer report waits for.
-    fee_payer_sequence: LogSequence,
     peers: [Peer; MAX_EXECUTOR_COUNT],
+    /// The ledger of each peer from which a heartbeat, and so its incarnations, has arrived since the start.
+    ledger_ids: [Option<u32>; MAX_EXECUTOR_COUNT],
     silent: ExecutorSet,
-    /// The peers with an emergency stop. A peer's silence or restart does not remove it.
-    stopped_peers: ExecutorSet,
-    /// The executors that each peer has reported as stopped.
-    relayed_stops: [ExecutorSet; MAX_EXECUTOR_COUNT],
-    /// The heartbeats from this time on have the present state of this executor's stop.
-    stop_changed_us: u64,
-    send_lease: SendLease,
-    second_quorum: SecondQuorum,
     view: View,
-    /// The last bounded value of cluster time minus the monotonic clock.
-    clock_offset_us: Option<i64>,
-    backward_steps: BackwardSteps,
-    pending_watermark: Option<majority_watermark::PendingWatermark>,
-    sync_peak: view::RecentPeak,
     effects: VecDeque<Effect>,
-    appended_sequence: LogSequence,
-    /// The incarnations of the newest progress record.
-    appended_incarnations: Incarnations,
-    synced_sequence: LogSequence,
+    log: StateLog,
+    start: Start,
+    copies: Copies,
+    epochs: EpochTracker,
+    member_policy: MemberPolicy,
+    stops: Stops,
+    send_lease: SendLease,
+    clock: ClusterClock,
+    fee_payers: FeePayerExchange,
+    transfers: Transfers,
+    unlogged_damage: Option<UnloggedDamage>,
+    pending_watermark: Option<majority_watermark::PendingWatermark>,
+    refusal_copies: RefusalCopies,
+    sync_peak: view::RecentPeak,
     next_heartbeat_us: u64,
     next_progress_us: u64,
-    refusal_copies: RefusalCopies,
-    /// The newest slot on the state feed, and when it arrived.
+    /// The newest slot on which this executor can vote, and when it arrived.
     newest_slot: (Slot, u64),
-}
-
-fn create_membership(cluster: &Cluster, state: &PersistentState) -> Membership {
-    Membership { incarnations: state.incarnations, members: cluster.members, is_synced: true, ..Membership::default() }
 }
 
 impl MembershipTracker {
     /// `progress` is the newest on the disk, and `initial_outcome_count` the store's length before the log's replay.
-    pub fn new(cluster: Arc<Cluster>, mut progress: PersistentState, initial_outcome_count: u64, nonce: u64) -> Self {
-        // This disk was once complete, and was then declared old. Every peer's reply is safe for such a disk too, and a
-        // peer that has seen more of its log says so again.
-        if !progress.is_complete && progress.log_position != LogPosition::default() {
-            (progress.is_complete, progress.is_possibly_old) = (true, true);
-        }
-        let membership = create_membership(&cluster, &progress);
-        Self {
+    pub fn new(cluster: Arc<Cluster>, progress: PersistentState, initial_outcome_count: u64, nonce: u64) -> Self {
+        let mut tracker = Self {
             silent: cluster.peers,
-            stopped_peers: ExecutorSet::EMPTY,
-            relayed_stops: Default::default(),
-            stop_changed_us: 0,
-            send_lease: SendLease::default(),
-            second_quorum: SecondQuorum::default(),
-            view: View::default(),
             cluster,
             phase: Phase::Starting,
             incarnation: None,
-            effects: [Effect::SetMembership(membership)].into(),
-            newest_slot: (0, 0),
-            refusal_copies: RefusalCopies::new(&progress),
-            appended_incarnations: progress.incarnations,
-            appended_fee_payers: progress.fee_payers.clone(),
-            fee_payer_sequence: 0,
-            progress,
-            recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
-            unlogged_damage: None,
             local: LocalStatus::default(),
             health: HealthReport::default(),
-            fee_payer_lists: FeePayerLists::default(),
-            next_fee_payer_report_us: 0,
             peers: Default::default(),
-            clock_offset_us: None,
-            backward_steps: BackwardSteps::default(),
+            ledger_ids: Default::default(),
+            view: View::default(),
+            effects: VecDeque::new(),
+            log: StateLog::new(&progress),
+            start: Start::new(nonce, initial_outcome_count),
+            copies: Copies::new(progress.copied_number),
+            epochs: EpochTracker::new(&progress.epochs),
+            member_policy: MemberPolicy::default(),
+            stops: Stops::default(),
+            send_lease: SendLease::default(),
+            clock: ClusterClock::default(),
+            fee_payers: FeePayerExchange::new(&progress.fee_payers),
+            transfers: Transfers::default(),
+            unlogged_damage: None,
             pending_watermark: None,
+            refusal_copies: RefusalCopies::new(&progress),
             sync_peak: view::RecentPeak::default(),
-            appended_sequence: 0,
-            synced_sequence: 0,
             next_heartbeat_us: 0,
             next_progress_us: 0,
-        }
+            newest_slot: (0, 0),
+            progress,
+        };
+        tracker.publish_membership();
+        tracker
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
@@ -246,7 +236,6 @@ impl MembershipTracker {
                 self.peers[sender].heartbeat_due_us = now_us + 2 * HEARTBEAT_INTERVAL_US;
             }
             self.peers[sender].heard_us = Some(now_us);
-            self.peers[sender].has_same_incarnations = *incarnations == self.progress.incarnations;
             self.peers[sender].knows_own_incarnation =
                 self.incarnation == Some(incarnations.0[self.cluster.get_own_index()]);
         }
@@ -254,28 +243,20 @@ impl MembershipTracker {
     }
 
     fn merge_incarnations(&mut self, incarnations: &Incarnations) {
-        self.check_known_incarnation(incarnations.0[self.cluster.get_own_index()]);
         let superseded = self.progress.incarnations.merge(incarnations);
         if superseded.is_empty() {
             return;
         }
-        let own_index = self.cluster.get_own_index();
-        if self.incarnation.is_some_and(|own| own < self.progress.incarnations.0[own_index]) {
-            self.incarnation = None;
-            self.phase = Phase::Starting;
-            if self.recovery.completion_sequence.is_some() {
-                self.recovery.completion_sequence = Some(LogSequence::MAX);
-                return self.effects.push_front(Effect::Exit);
-            }
+        if self.incarnation.is_some_and(|own| own < self.progress.incarnations.0[self.cluster.get_own_index()]) {
+            self.yield_incarnation();
         }
-        self.peers.iter_mut().for_each(|peer| peer.has_same_incarnations = false);
         (superseded & self.cluster.peers).iter().for_each(|peer| self.peers[peer] = Peer::default());
-        self.effects.push_back(Effect::SetMembership(create_membership(&self.cluster, &self.progress)));
+        self.publish_membership();
     }
 
     /// Handles a heartbeat from a packet that [`MembershipTracker::handle_packet`] accepted.
     pub fn handle_heartbeat(&mut self, now_us: u64, sender: ExecutorIndex, heartbeat: &Heartbeat) {
-        self.recovery.record_heartbeat(sender, heartbeat);
+        self.ledger_ids[sender] = Some(heartbeat.ledger_id);
         let peer = &mut self.peers[sender];
         // A starting process still uses its predecessor's incarnation, and may have another monotonic clock.
         if heartbeat.phase == Phase::Starting {
@@ -293,27 +274,21 @@ impl MembershipTracker {
             }
             self.peers[sender].clock.add_sample(now_us, &sample, round_trip_us);
             self.record_stop(sender, heartbeat);
-            self.record_grant(sender, heartbeat, echo.map(|(echoed_us, _)| echoed_us));
-            self.record_unvoted_landing(sender, heartbeat.get_extension().unvoted_landing);
+            self.send_lease.record_grant(sender, heartbeat, echo.map(|(echoed_us, _)| echoed_us));
         }
         let incarnation = self.progress.incarnations.0[sender];
         if heartbeat.phase == Phase::Active {
-            let seen_position = &mut self.progress.seen_positions[sender];
-            *seen_position = LogPosition { incarnation, sequence: heartbeat.log_sequence }.max(*seen_position);
             self.peers[sender].recovered_outcome_count.get_or_insert(heartbeat.outcome_count);
         }
         if heartbeat.phase != Phase::Starting && self.phase == Phase::Active {
             let position = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
             self.peers[sender].next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
         }
-        if let Some(seen_position) = heartbeat.seen_position {
-            self.check_seen_position(seen_position);
-        }
     }
 
     /// Reports that every [`Effect::AppendPersistentState`] through `sequence` is durable.
     pub fn handle_synced(&mut self, sequence: LogSequence) {
-        self.synced_sequence = sequence;
+        self.log.synced_sequence = sequence;
     }
 
     /// Reports that the outcome store has synced `count` outcomes.
@@ -355,38 +330,39 @@ impl MembershipTracker {
 
     /// Appends the present progress to the log, and returns its sequence.
     pub fn append_persistent_state(&mut self) -> LogSequence {
-        self.appended_sequence += 1;
-        self.appended_incarnations = self.progress.incarnations;
-        self.appended_fee_payers.clone_from(&self.progress.fee_payers);
-        // Heartbeats report the synced sequence, so every record from the end of recovery on must hold its own.
-        if self.recovery.completion_sequence.is_some() {
-            self.progress.log_position.sequence = self.appended_sequence;
-        }
+        let sequence = self.log.record_append(&self.progress);
+        self.fee_payers.appended_table.clone_from(&self.progress.fee_payers);
         let mut progress = Box::new(self.progress.clone());
         if let Some(damage) = &self.unlogged_damage {
             damage.rewind_progress(&mut progress);
         }
-        self.effects.push_back(Effect::AppendPersistentState { sequence: self.appended_sequence, progress });
-        self.appended_sequence
+        self.effects.push_back(Effect::AppendPersistentState { sequence, progress });
+        sequence
     }
 
     /// Updates the view and the recovery, and sends heartbeats if they are due.
     pub fn advance_state(&mut self, now_us: u64, local: &LocalStatus) {
         if std::mem::replace(&mut self.local, *local).is_stopped != local.is_stopped {
-            self.stop_changed_us = now_us;
+            self.stops.changed_us = now_us;
         }
         self.raise_outcome_count(local.outcome_count);
         // The block scanner passes over a landing that is in the store, where an import may have put it without a sync.
         if local.is_activated {
             self.progress.followed_slot = self.progress.followed_slot.max(local.followed_slot);
         }
-        if let Some(slot) = local.newest_slot.filter(|&slot| slot != self.newest_slot.0) {
+        self.update_durable_copy();
+        self.follow_epochs();
+        if let Some(slot) = self.get_votable_slot().filter(|&slot| slot != self.newest_slot.0) {
             self.newest_slot = (slot, now_us);
         }
+        self.advance_stop(now_us);
         self.update_view(now_us);
-        if self.phase != Phase::Active {
-            self.advance_recovery(now_us);
-        } else if now_us >= self.next_progress_us && self.synced_sequence == self.appended_sequence {
+        self.advance_start(now_us);
+        self.publish_membership();
+        if self.phase == Phase::Active
+            && now_us >= self.next_progress_us
+            && self.log.is_synced(self.log.appended_sequence)
+        {
             self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
             self.copy_refusals(now_us);
             self.adopt_majority_watermark(now_us);
@@ -402,22 +378,43 @@ impl MembershipTracker {
         }
         if now_us >= self.next_heartbeat_us {
             self.next_heartbeat_us = now_us + HEARTBEAT_INTERVAL_US;
-            self.record_grants(now_us);
-            self.ensure_stop_id();
+            let is_granting = self.phase == Phase::Active && !self.local.is_stopped;
+            self.send_lease
+                .record_grants(now_us, is_granting.then(|| self.peers.each_ref().map(|peer| peer.heartbeat_us)));
             self.advance_fee_payers(now_us);
+            self.advance_proposal(now_us);
+            let started = self.cluster.peers.filter(|peer| self.peers[peer].heartbeat.phase != Phase::Starting);
+            let peers = started - self.silent - self.find_agreeing_peers();
+            if !peers.is_empty() {
+                self.effects.push_back(Effect::SendEpochs { peers, epochs: Box::new(self.progress.epochs) });
+            }
             for peer in self.cluster.peers.iter() {
                 self.effects.push_back(Effect::SendHeartbeat { peer, heartbeat: self.create_heartbeat(now_us, peer) });
             }
         }
     }
 
+    /// Returns the newest slot that the state feed has and the fence permits. Peers treat a fenced executor as a lagging one.
+    fn get_votable_slot(&self) -> Option<Slot> {
+        let max_slot = if self.phase == Phase::Active { self.epochs.max_pin_slot } else { Slot::MAX };
+        Some(self.local.newest_slot?.min(max_slot))
+    }
+
+    /// Returns [`Heartbeat::incomplete_slots`] for that slot.
+    fn get_incomplete_slots(&self) -> u8 {
+        let fenced_count = self.local.newest_slot.unwrap_or(0) - self.get_votable_slot().unwrap_or(0);
+        self.local.incomplete_slots.unbounded_shr(fenced_count.min(8) as u32)
+    }
+
     fn create_heartbeat(&self, now_us: u64, receiver: ExecutorIndex) -> Heartbeat {
         let peer = &self.peers[receiver];
         let extension = HeartbeatExtension {
             retention_watermark: self.progress.retention_watermark,
-            is_disk_incomplete: !self.progress.is_complete,
-            stop_id: self.progress.stop_ids[self.cluster.get_own_index()].filter(|_| self.local.is_stopped),
-            unvoted_landing: self.second_quorum.own_landing,
+            stop: self.create_stop_status(),
+            candidate_digest: self.epochs.candidate_digest,
+            proposal: self.epochs.proposal,
+            endorsement: self.create_endorsement(&peer.heartbeat),
+            is_forced: self.is_forced(now_us),
         };
         Heartbeat {
             phase: self.phase,
@@ -426,8 +423,8 @@ impl MembershipTracker {
                 wall_offset_us: self.local.wall_offset_us,
                 echo: peer.clock.get_echo(),
             },
-            newest_slot: self.local.newest_slot.unwrap_or(0),
-            incomplete_slots: self.local.incomplete_slots,
+            newest_slot: self.get_votable_slot().unwrap_or(0),
+            incomplete_slots: self.get_incomplete_slots(),
             backlog_us: self.local.backlog_us,
             disk_backlog_us: self.local.disk_backlog_us,
             ledger_backlog_us: self.local.ledger_backlog_us,
@@ -439,9 +436,7 @@ impl MembershipTracker {
             suspected: self.view.suspected,
             silent: self.silent,
             stopped: self.get_stopped_executors(),
-            log_sequence: self.synced_sequence.min(self.progress.log_position.sequence),
-            seen_position: (!peer.is_active() || self.silent.contains(receiver))
-                .then_some(self.progress.seen_positions[receiver]),
+            epoch: self.create_epoch_status(),
             outcome_count: self.local.outcome_count,
             highest_outcome_slot: self.local.highest_outcome_slot,
             refusal_end: if self.local.is_activated { self.local.refusal_end } else { u64::MAX },
@@ -457,7 +452,6 @@ impl MembershipTracker {
         }
         let timeout_us = self.cluster.settings.suspicion_timeout_us;
         self.silent = self.cluster.peers.filter(|peer| !self.peers[peer].is_heard_within(now_us, timeout_us));
-        self.update_second_quorum();
         let (settings, all_peers, peers) = (&self.cluster.settings, self.cluster.peers, &self.peers);
         let reached = (all_peers - self.silent).filter(|peer| peers[peer].is_active());
         let unmeasured = all_peers.filter(|peer| {
@@ -493,24 +487,9 @@ impl MembershipTracker {
             quorum_reply.map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000)
         };
         let own_offset_us = self.local.wall_offset_us;
-        let (clocks, own_clock) = (peers.each_ref().map(|peer| &peer.clock), (settings.own_index, own_offset_us));
-        let steps_us = self.backward_steps.update_steps(clocks, own_clock, self.cluster.get_quorum_size());
-        let find_bounds_us = |contributors: ExecutorSet| {
-            let get_bounds_us =
-                |peer: ExecutorIndex| Some((peer, clocks[peer].bound_wall_offset_us(get_round_trip_us(peer))?));
-            let own_bounds_us = (settings.own_index, (own_offset_us, own_offset_us));
-            let bounds_us = contributors.iter().filter_map(get_bounds_us).chain([own_bounds_us]).map(
-                |(index, (low_us, high_us))| {
-                    (low_us.saturating_add(steps_us[index]), high_us.saturating_add(steps_us[index]))
-                },
-            );
-            clock::find_cluster_bounds_us(bounds_us, self.clock_offset_us, self.cluster.get_quorum_size())
-        };
-        let recent = all_peers.filter(|peer| peers[peer].is_heard_within(now_us, CLOCK_EXPIRY_US));
-        let bounds_us = find_bounds_us(recent).or_else(|| find_bounds_us(all_peers));
+        let bounds_us = self.clock.update_bounds_us(now_us, &self.cluster, peers, own_offset_us);
         let earliest_offset_us = bounds_us.map_or(own_offset_us, |(earliest_us, _)| earliest_us);
-        self.clock_offset_us = bounds_us.map(|(_, latest_us)| latest_us).or(self.clock_offset_us);
-        let clock_offset_us = self.clock_offset_us.unwrap_or(own_offset_us);
+        let clock_offset_us = self.clock.offset_us.unwrap_or(own_offset_us);
         self.view = View {
             inactive,
             overdue: all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us / 2)),
@@ -522,7 +501,7 @@ impl MembershipTracker {
             missing_slot: Some(self.find_held_slot(all_peers - inactive, self.cluster.get_quorum_size()))
                 .filter(|&slot| slot > newest_slot),
             unable_to_submit: inactive | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
-            stopped: self.stopped_peers,
+            stopped: self.stops.stopped_peers,
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
             quorum_excess_us: compute_quorum_excess_us(|clock| clock.round_trip_us.unwrap_or(0)),
@@ -539,25 +518,26 @@ impl MembershipTracker {
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),
             is_clock_bounded: bounds_us.is_some(),
-            has_cluster_time: self.clock_offset_us.is_some(),
+            has_cluster_time: self.clock.offset_us.is_some(),
             is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(now_us, reached),
-            may_be_temporary_disk: self.may_be_temporary_disk(),
-            working_disks: (all_peers - self.silent).filter(|peer| {
-                CatchUpScope::Outcomes.permits_source(peers[peer].heartbeat.phase)
-                    && now_us >= peers[peer].disk_stalled_until_us
-            }),
-            lease_end_us: self.find_lease_end_us(),
-            has_second_quorum: self.second_quorum.is_detected,
+            final_stop: self.find_final_stop(),
+            epoch_number: self.progress.epochs.current.record.number,
+            members: self.get_members(),
+            synced_members: self.find_synced_members(),
+            is_fenced: self.local.newest_slot > Some(newest_slot + MAX_FEED_LAG_SLOTS),
+            working_disks: (all_peers - self.silent)
+                .filter(|peer| peers[peer].heartbeat.phase.has_data() && now_us >= peers[peer].disk_stalled_until_us),
+            lease_end_us: self.send_lease.find_end_us(self.cluster.get_quorum_size()),
         };
     }
 
     /// Returns the slot that a request without a pin should get.
     pub fn choose_pin_slot(&self) -> Slot {
         let mut newest_slots = self.peers.each_ref().map(|peer| peer.heartbeat.newest_slot);
-        newest_slots[self.cluster.get_own_index()] = self.local.newest_slot.unwrap_or(0);
+        newest_slots[self.cluster.get_own_index()] = self.get_votable_slot().unwrap_or(0);
         let mut incomplete_slots = self.peers.each_ref().map(|peer| peer.heartbeat.incomplete_slots);
-        incomplete_slots[self.cluster.get_own_index()] = self.local.incomplete_slots;
+        incomplete_slots[self.cluster.get_own_index()] = self.get_incomplete_slots();
         let has_old_heartbeat =
             |index: ExecutorIndex| self.peers[index].has_old_heartbeat(self.cluster.settings.suspicion_timeout_us);
         let outdated = self.cluster.peers.filter(has_old_heartbeat);

@@ -41,6 +41,10 @@ impl RefusalCopies {
         self.positions
     }
 
+    pub fn is_fetching(&self, peer: ExecutorIndex) -> bool {
+        self.fetching.contains(peer)
+    }
+
     pub fn covers_position(&self, peer: ExecutorIndex, position: &StorePosition) -> bool {
         self.positions[peer] >= *position
     }
@@ -58,7 +62,7 @@ impl MembershipTracker {
     pub(super) fn copy_refusals(&mut self, now_us: u64) {
         let (copies, mut behind) = (&mut self.refusal_copies, ExecutorSet::EMPTY);
         let started = self.cluster.peers.filter(|peer| self.peers[peer].heartbeat.phase != Phase::Starting);
-        for peer in (started - self.silent - copies.fetching).iter() {
+        for peer in (started - self.silent - copies.fetching).filter(|peer| !self.copies.is_running(peer)).iter() {
             let (heartbeat, position) = (&self.peers[peer].heartbeat, copies.positions[peer]);
             let incarnation = self.progress.incarnations.0[peer];
             let end = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };

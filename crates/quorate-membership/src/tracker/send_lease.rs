@@ -7,8 +7,6 @@
 use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 use quorate_wire::{Heartbeat, Phase};
 
-use super::MembershipTracker;
-
 /// The grantor's bound on a grant's duration.
 pub const MAX_LEASE_US: u64 = 2_000_000;
 /// The holder's duration. The difference covers slewed clocks.
@@ -23,10 +21,10 @@ pub(super) struct SendLease {
     grant_times_us: Option<[u64; MAX_EXECUTOR_COUNT]>,
 }
 
-impl MembershipTracker {
+impl SendLease {
     /// Renews or revokes the grant of `sender`. `echoed_us` is the time of this process's heartbeat that it echoes.
-    pub(super) fn record_grant(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat, echoed_us: Option<u64>) {
-        let end_us = &mut self.send_lease.end_times_us[sender];
+    pub fn record_grant(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat, echoed_us: Option<u64>) {
+        let end_us = &mut self.end_times_us[sender];
         if heartbeat.stopped.contains(sender) {
             *end_us = 0;
         } else if let Some(echoed_us) = echoed_us.filter(|_| heartbeat.phase == Phase::Active) {
@@ -34,24 +32,23 @@ impl MembershipTracker {
         }
     }
 
-    /// Records the grants that the next heartbeats make. An earlier process may have made some until this one's start.
-    pub(super) fn record_grants(&mut self, now_us: u64) {
-        let grant_times_us = self.send_lease.grant_times_us.get_or_insert([now_us; MAX_EXECUTOR_COUNT]);
-        if self.phase == Phase::Active && !self.local.is_stopped {
-            for (grant_us, peer) in grant_times_us.iter_mut().zip(&self.peers) {
-                *grant_us = peer.heartbeat_us.max(*grant_us);
-            }
+    /// Records the grants that the next heartbeats make, from the arrival of each peer's heartbeat. An earlier process may have
+    /// made some until this one's start.
+    pub fn record_grants(&mut self, now_us: u64, arrival_times_us: Option<[u64; MAX_EXECUTOR_COUNT]>) {
+        let grant_times_us = self.grant_times_us.get_or_insert([now_us; MAX_EXECUTOR_COUNT]);
+        for (grant_us, arrival_us) in grant_times_us.iter_mut().zip(arrival_times_us.into_iter().flatten()) {
+            *grant_us = arrival_us.max(*grant_us);
         }
     }
 
-    pub(super) fn has_grant_expired(&self, now_us: u64, holder: ExecutorIndex) -> bool {
-        self.send_lease.grant_times_us.is_some_and(|times_us| now_us >= times_us[holder] + MAX_LEASE_US)
+    pub fn has_grant_expired(&self, now_us: u64, holder: ExecutorIndex) -> bool {
+        self.grant_times_us.is_some_and(|times_us| now_us >= times_us[holder] + MAX_LEASE_US)
     }
 
     /// Returns the time until which enough peers' grants last to form a quorum with this executor.
-    pub(super) fn find_lease_end_us(&self) -> u64 {
-        let mut end_times_us = self.send_lease.end_times_us;
+    pub fn find_end_us(&self, quorum_size: usize) -> u64 {
+        let mut end_times_us = self.end_times_us;
         end_times_us.sort_unstable();
-        end_times_us[MAX_EXECUTOR_COUNT + 1 - self.cluster.get_quorum_size()]
+        end_times_us[MAX_EXECUTOR_COUNT + 1 - quorum_size]
     }
 }

@@ -1,142 +1,228 @@
-//! What an executor knows of its peers' emergency stops, and when a recovery adopts one.
+//! What an executor knows of the emergency stops, when a stop is final, and when a start or a join adopts one.
+//!
+//! A final stop is on every member, like a refusal, so the sources of every later start and join include a stopped one.
 
-use quorate_types::{ExecutorIndex, ExecutorSet};
-use quorate_wire::{Heartbeat, LogPosition, Phase, StopId, StopIds};
+use quorate_rules::{EpochNumber, LogSequence, Sources};
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_wire::{Heartbeat, Phase, StopId, StopStatus};
 
 use super::view::Peer;
 use super::{Effect, MembershipTracker};
 
-/// Every stop of an earlier version has this id, so that a resume also covers the executors that are upgraded after it.
-const LEGACY_STOP_ID: StopId = 0;
+/// A stop command waits for the members for this long after its last call.
+const COMMAND_LIFETIME_US: u64 = 3_000_000;
 
-impl MembershipTracker {
-    /// A peer that has lost its disk reports no stop until its recovery adopts one, so only an active peer revokes it.
-    pub(super) fn record_stop(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
+#[derive(Default)]
+pub(super) struct Stops {
+    /// The peers with an emergency stop. A peer's silence or restart does not remove it.
+    pub stopped_peers: ExecutorSet,
+    /// The executors that each peer has reported as stopped.
+    relayed: [ExecutorSet; MAX_EXECUTOR_COUNT],
+    /// The heartbeats from this time on have the present state of this executor's stop.
+    pub changed_us: u64,
+    /// The log record that has the id of this executor's stop.
+    id_sequence: LogSequence,
+    /// No transaction for which this executor has voted lands after this slot. It is known once it is active and stopped.
+    expiry_slot: Option<Slot>,
+    /// When the first and the last call of the present stop command arrived.
+    command_times_us: Option<(u64, u64)>,
+}
+
+impl Stops {
+    /// A peer that has lost its disk reports no stop until its start adopts one, so only an active peer revokes it.
+    fn record_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
         if heartbeat.stopped.contains(sender) {
             self.stopped_peers.insert(sender);
-            self.progress.stop_ids[sender] = heartbeat.get_extension().stop_id;
         } else if heartbeat.phase == Phase::Active {
             self.stopped_peers.remove(sender);
-            self.relayed_stops.iter_mut().for_each(|stopped| stopped.remove(sender));
+            self.relayed.iter_mut().for_each(|stopped| stopped.remove(sender));
         }
-        let known = if heartbeat.phase == Phase::Active { ExecutorSet::EMPTY } else { self.relayed_stops[sender] };
-        self.relayed_stops[sender] = known | heartbeat.stopped;
+        let known = if heartbeat.phase == Phase::Active { ExecutorSet::EMPTY } else { self.relayed[sender] };
+        self.relayed[sender] = known | heartbeat.stopped;
+    }
+}
+
+impl MembershipTracker {
+    pub(super) fn record_stop(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
+        self.stops.record_heartbeat(sender, heartbeat);
+        match heartbeat.get_extension().stop {
+            // A rollback can bring back a stop that was lifted, until the start lifts it again.
+            Some(stop) if heartbeat.phase != Phase::Active && self.progress.stops.has_lifted(sender, stop.id) => {}
+            Some(stop) => self.progress.stops.set_stop(sender, stop.id),
+            None if heartbeat.phase == Phase::Active => self.progress.stops.lift_stop(sender),
+            None => {}
+        }
     }
 
     /// Returns whether a majority is stopped. The peers' reports stand in for those of `unreached` that this executor
     /// cannot observe. Such a report is neither passed on nor adopted, so it cannot outlast a resume.
     pub(super) fn is_majority_stopped(&self, unreached: ExecutorSet) -> bool {
-        let relayed = self.relayed_stops.iter().fold(ExecutorSet::EMPTY, |all, &stopped| all | stopped);
+        let relayed = self.stops.relayed.iter().fold(ExecutorSet::EMPTY, |all, &stopped| all | stopped);
         (self.get_stopped_executors() | (relayed & unreached)).len() >= self.cluster.get_quorum_size()
     }
 
     /// Returns the executors that are stopped as far as this one knows.
     pub(super) fn get_stopped_executors(&self) -> ExecutorSet {
         let own = ExecutorSet::from_index(self.cluster.get_own_index());
-        if self.local.is_stopped { self.stopped_peers | own } else { self.stopped_peers }
+        self.stops.stopped_peers | own.filter(|_| self.local.is_stopped)
     }
 
     /// Returns whether this executor is stopped, once each of `active` has reported the same. A stop needs that report
     /// from exactly the peers that may still hold this executor's grant of their lease.
     pub(super) fn find_acknowledged_stop(&self, now_us: u64, active: ExecutorSet) -> Option<bool> {
         let is_stopped = self.local.is_stopped;
-        let awaited =
-            if is_stopped { self.cluster.peers.filter(|peer| !self.has_grant_expired(now_us, peer)) } else { active };
+        let holders = self.cluster.peers.filter(|peer| !self.send_lease.has_grant_expired(now_us, peer));
         let has_acknowledged = |peer: &Peer| {
             // An older heartbeat may acknowledge an earlier stop, whose end the peer has yet to hear of.
             peer.has_current_heartbeat
-                && peer.heartbeat.clock.echo.is_some_and(|(sent_us, _)| sent_us >= self.stop_changed_us)
+                && peer.heartbeat.clock.echo.is_some_and(|(sent_us, _)| sent_us >= self.stops.changed_us)
                 && peer.heartbeat.stopped.contains(self.cluster.get_own_index()) == is_stopped
         };
+        let awaited = if is_stopped { holders } else { active };
         awaited.iter().all(|peer| has_acknowledged(&self.peers[peer])).then_some(is_stopped)
     }
 
-    /// Returns whether the data directory may stand in for another, such as an unmounted volume, that could later start
-    /// without this one's stop. It cannot once a quorum of peers has synced this incarnation.
-    pub(super) fn may_be_temporary_disk(&self) -> bool {
-        (!self.progress.is_complete || self.recovery.has_disk_moved)
-            && self.recovery.completion_sequence.is_none()
-            && self.recovery.synced_peers.len() < self.cluster.get_quorum_size()
-    }
-
-    /// Reports that an operator has stopped or resumed this executor, and appends the progress. A stop gets a new id even
-    /// if one was applied, so that no earlier resume covers it.
-    pub fn handle_stop_command(&mut self, is_stopped: bool) {
-        if is_stopped {
-            self.progress.has_new_stop |= self.recovery.completion_sequence.is_none();
-            self.renew_stop_id();
-        } else {
-            self.progress.revoked_stop_ids = self.progress.stop_ids;
-            self.append_persistent_state();
+    /// Reports that an operator has stopped this executor. The calls of one command have one `id`.
+    pub fn handle_stop_command(&mut self, now_us: u64, id: Option<StopId>) {
+        let is_repeated = id.is_some() && id == self.get_own_stop();
+        let first_us = self.stops.command_times_us.filter(|_| is_repeated).map_or(now_us, |(first_us, _)| first_us);
+        self.stops.command_times_us = Some((first_us, now_us));
+        if !is_repeated {
+            self.set_stop_id(id);
         }
     }
 
-    /// Gives an id to a stop that has none yet: one of an earlier version, or one whose command has not completed.
-    pub(super) fn ensure_stop_id(&mut self) {
-        if self.local.is_stopped {
-            let id = *self.progress.stop_ids[self.cluster.get_own_index()].get_or_insert(LEGACY_STOP_ID);
-            if self.progress.revoked_stop_ids.contains(&Some(id)) {
-                self.renew_stop_id();
-            }
-        }
-    }
-
-    fn renew_stop_id(&mut self) {
-        let id = self.recovery.nonce.wrapping_add(self.appended_sequence);
-        self.progress.stop_ids[self.cluster.get_own_index()] = Some(id);
+    pub fn handle_resume_command(&mut self) {
+        self.progress.stops.revoke_known_stops();
         self.append_persistent_state();
     }
 
-    /// Returns whether this executor's last resume has revoked `id`, here or at a source that had heard of more stops. The
-    /// source's resume is the same one if it has revoked this executor's last stop too.
-    fn is_stop_revoked(&self, id: Option<StopId>) -> bool {
-        let own_ids = &self.progress.revoked_stop_ids;
-        let lifted_id = own_ids[self.cluster.get_own_index()];
-        let mut replies = self.recovery.sources.iter().filter_map(|source| source.reply.as_ref());
-        let has_revoked_both = |ids: &StopIds| lifted_id.is_some() && ids.contains(&lifted_id) && ids.contains(&id);
-        id.is_some() && (own_ids.contains(&id) || replies.any(|reply| has_revoked_both(&reply.revoked_stop_ids)))
+    fn get_own_stop(&self) -> Option<StopId> {
+        self.progress.stops.get_stop(self.cluster.get_own_index())
     }
 
-    /// Takes over the revocations of a recovery's source that this disk has missed or lost.
-    pub(super) fn inherit_revocations(&mut self, source_ids: &StopIds) {
-        for (index, &id) in source_ids.iter().enumerate().filter(|(_, id)| id.is_some() && !self.local.is_stopped) {
-            let own_id = &mut self.progress.revoked_stop_ids[index];
-            if own_id.is_none() || id == self.progress.stop_ids[index] {
-                *own_id = id;
+    /// `None` takes a new id, which no resume has revoked.
+    fn set_stop_id(&mut self, id: Option<StopId>) {
+        let id = id.unwrap_or(self.start.nonce.wrapping_add(self.log.appended_sequence));
+        self.progress.stops.set_stop(self.cluster.get_own_index(), id);
+        self.stops.id_sequence = self.append_persistent_state();
+    }
+
+    /// Keeps the id of this executor's stop in step with the driver's flag, and reports the members that a command lacks.
+    pub(super) fn advance_stop(&mut self, now_us: u64) {
+        if !self.local.is_stopped {
+            (self.stops.expiry_slot, self.stops.command_times_us) = (None, None);
+            return self.progress.stops.lift_stop(self.cluster.get_own_index());
+        }
+        if self.get_own_stop().is_none() {
+            self.set_stop_id(None);
+        }
+        if let Some(newest_slot) = self.local.newest_slot.filter(|_| self.local.is_activated) {
+            let expiry_slot = newest_slot + self.cluster.settings.lifetime_slots;
+            self.stops.expiry_slot.get_or_insert(expiry_slot.max(self.local.restored_expiry_slot));
+        }
+        let is_waiting = |&(_, last_us): &(u64, u64)| now_us < last_us + COMMAND_LIFETIME_US;
+        if let Some((first_us, _)) = self.stops.command_times_us.filter(is_waiting) {
+            let has_same_stop = |index: ExecutorIndex| self.progress.stops.get_stop(index) == self.get_own_stop();
+            if self.cluster.members.filter(has_same_stop).len() >= self.cluster.get_quorum_size() {
+                let lacking = self.get_members().filter(|member| self.find_stop_expiry_slot(member).is_none());
+                self.member_policy.record_wait(now_us, lacking, now_us - first_us);
             }
         }
     }
 
-    /// Adopts a peer's stop, unless a quorum of peers is active without one. This disk may have lost its part in a
-    /// majority's stop, and only such a quorum rules that out. Returns false while the decision needs more heartbeats.
+    pub(super) fn create_stop_status(&self) -> Option<StopStatus> {
+        let expiry_slot = self.stops.expiry_slot.filter(|_| self.log.is_synced(self.stops.id_sequence));
+        Some(StopStatus { id: self.get_own_stop().filter(|_| self.local.is_stopped)?, expiry_slot })
+    }
+
+    /// Returns the slot after which no vote of `member` lands, if it has stored this executor's stop in the current epoch.
+    fn find_stop_expiry_slot(&self, member: ExecutorIndex) -> Option<Slot> {
+        let (own_status, peer) = (self.create_stop_status()?, &self.peers[member]);
+        let status = match member == self.cluster.get_own_index() {
+            true => own_status,
+            false => peer.heartbeat.get_extension().stop.filter(|_| peer.is_active())?,
+        };
+        status.expiry_slot.filter(|_| status.id == own_status.id && self.find_synced_members().contains(member))
+    }
+
+    /// Returns the id of this executor's stop if nothing can land any more, whatever happens to a minority's disks. Every
+    /// certificate has the vote of a member.
+    pub(super) fn find_final_stop(&self) -> Option<StopId> {
+        let id = Some(self.create_stop_status()?.id).filter(|&id| !self.progress.stops.is_revoked(id))?;
+        let has_expired =
+            |member| self.find_stop_expiry_slot(member).is_some_and(|slot| slot <= self.get_decided_slot());
+        self.get_members().iter().all(has_expired).then_some(id)
+    }
+
+    /// Applies the stop rule to a start whose sources have stored the epoch `number`. It adopts a stop unless a quorum of peers
+    /// is active without one, which no majority's stop permits. Returns false while that needs more heartbeats.
     ///
-    /// A disk without a sign of staleness passes over the stops that its own resume has revoked.
-    ///
-    /// A running quorum also lifts the stop of a disk that is proven old, as if the disk were empty. A resume may have followed it.
-    pub(super) fn decide_stop(&mut self, sources: ExecutorSet, is_discovery_over: bool) -> bool {
-        let current = self.cluster.peers.filter(|peer| self.peers[peer].has_current_heartbeat);
-        let running = (current - self.stopped_peers).filter(|peer| self.peers[peer].is_active());
-        let is_disk_old = !self.progress.is_complete && self.progress.log_position != LogPosition::default();
-        if self.local.is_stopped && is_disk_old && !self.progress.has_new_stop {
-            if running.len() < self.cluster.get_quorum_size() {
-                return is_discovery_over;
+    /// Such a quorum also lifts a stop that only a rollback has brought back.
+    pub(super) fn decide_start_stop(&mut self, number: EpochNumber, is_discovery_over: bool) -> bool {
+        let running = (self.cluster.peers - self.stops.stopped_peers).filter(|peer| {
+            let peer = &self.peers[peer];
+            peer.has_current_heartbeat && peer.is_active() && peer.heartbeat.epoch.number >= number
+        });
+        let own_index = self.cluster.get_own_index();
+        let was_lifted = |id| self.iter_replies(0).any(|(_, reply)| reply.stops.has_lifted(own_index, id));
+        let is_restored = self.local.is_stopped && self.get_own_stop().is_some_and(was_lifted);
+        self.inherit_revocations();
+        if running.len() >= self.cluster.get_quorum_size() {
+            if is_restored {
+                self.set_stop_flag(false);
             }
-            self.local.is_stopped = false;
-            self.effects.push_back(Effect::SetEmergencyStop { is_stopped: false });
-        }
-        if self.local.is_stopped || running.len() >= self.cluster.get_quorum_size() {
             return true;
         }
-        let trusts_revocations = self.progress.is_complete && !self.is_disk_suspect();
-        let mut stop_ids = self.stopped_peers.iter().map(|peer| self.progress.stop_ids[peer]);
-        let Some(id) = stop_ids.find(|&id| !(trusts_revocations && self.is_stop_revoked(id))) else {
-            return (sources - current).is_empty();
-        };
-        if is_discovery_over {
-            self.local.is_stopped = true;
-            self.progress.stop_ids[self.cluster.get_own_index()] = id;
-            self.effects.push_back(Effect::SetEmergencyStop { is_stopped: true });
+        let ids = self.list_unrevoked_stops();
+        let is_decided = is_discovery_over || ids.is_empty() && !is_restored;
+        if is_decided {
+            self.adopt_stops(&ids);
         }
-        is_discovery_over
+        is_decided
+    }
+
+    /// Applies the stop rule to a join. An active synced member without a stop proves that none is final.
+    pub(super) fn decide_join_stop(&mut self, number: EpochNumber, sources: &Sources) {
+        self.inherit_revocations();
+        let witnesses = sources.active & sources.synced;
+        let is_running = self
+            .iter_replies(number)
+            .any(|(peer, reply)| witnesses.contains(peer) && reply.stops.get_stop(peer).is_none());
+        if !is_running {
+            self.adopt_stops(&self.list_unrevoked_stops());
+        }
+    }
+
+    fn inherit_revocations(&mut self) {
+        let mut stops = self.progress.stops;
+        self.iter_replies(0).for_each(|(_, reply)| stops.merge_revocations(&reply.stops));
+        self.progress.stops = stops;
+    }
+
+    /// Returns the stops that the sources and the other heard peers have, or that a source knows this executor to have had.
+    fn list_unrevoked_stops(&self) -> Vec<StopId> {
+        let own_index = self.cluster.get_own_index();
+        let copied =
+            self.iter_replies(0).flat_map(|(peer, reply)| [peer, own_index].map(|index| reply.stops.get_stop(index)));
+        let heard = self.stops.stopped_peers.iter().map(|peer| self.progress.stops.get_stop(peer));
+        copied.chain(heard).flatten().filter(|&id| !self.progress.stops.is_revoked(id)).collect()
+    }
+
+    /// Any of `ids` may be the final stop, and a resume that is unknown here may have revoked the others. Several therefore
+    /// become a new one.
+    fn adopt_stops(&mut self, ids: &[StopId]) {
+        let Some(&first_id) = ids.first() else { return };
+        let own_id = self.get_own_stop().filter(|&id| self.local.is_stopped && !self.progress.stops.is_revoked(id));
+        let id = Some(first_id).filter(|_| ids.iter().chain(&own_id).all(|&id| id == first_id));
+        if !self.local.is_stopped {
+            self.set_stop_flag(true);
+        }
+        self.set_stop_id(id);
+    }
+
+    fn set_stop_flag(&mut self, is_stopped: bool) {
+        self.local.is_stopped = is_stopped;
+        self.effects.push_back(Effect::SetEmergencyStop { is_stopped });
     }
 }

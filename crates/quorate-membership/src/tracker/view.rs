@@ -55,8 +55,6 @@ pub(super) struct Peer {
     pub heard_us: Option<u64>,
     /// Whether that packet carried this process's incarnation.
     pub knows_own_incarnation: bool,
-    /// Whether it carried every incarnation that this executor knows.
-    pub has_same_incarnations: bool,
     pub heartbeat: Heartbeat,
     /// Whether `heartbeat` was sent after the peer learned of this process.
     pub has_current_heartbeat: bool,

@@ -13,6 +13,7 @@ pub fn create_cluster(executor_count: usize) -> Cluster {
         peer_delays_us: vec![vec![40_000; executor_count]; executor_count],
         ledger_delays_us: vec![1_000; executor_count],
         lifetime_slots: 8,
+        fence_slots: 8,
         vote_timeout_us: 15_000,
         suspicion_timeout_us: 50_000,
     })

@@ -52,12 +52,6 @@ impl<D: Driver> Node<D> {
         connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
         report: impl FnOnce(&io::Result<(CatchUpReply, CopyCounts)>),
     ) {
-        let stream = match stream {
-            Ok(stream) if self.is_store_unverified && request.scope != CatchUpScope::Refusals => {
-                self.send_key_digests(peer, stream, &connect).await
-            }
-            stream => stream,
-        };
         let mut copy = StateCopy::new(self, peer, connect);
         // A floor that comes from one peer's retention must not discard what the other sources have kept.
         if request.scope != CatchUpScope::Refusals {
@@ -68,7 +62,7 @@ impl<D: Driver> Node<D> {
             let reserved_keys = self.list_reserved_keys(CatchUpFrame::MAX_KEY_COUNT);
             stream.send_frame(CatchUpFrame::Request(Box::new(request), reserved_keys)).await?;
             let result = match request.scope {
-                CatchUpScope::Refusals => self.copy_missing_outcomes(peer, &mut stream).await?,
+                CatchUpScope::Refusals | CatchUpScope::Join => self.copy_missing_outcomes(peer, &mut stream).await?,
                 _ => (copy.receive_state(&mut stream).await?, copy.counts),
             };
             Ok((result, stream))
@@ -171,8 +165,10 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
     async fn import_outcomes(&mut self, mut outcomes: Vec<Outcome>) -> io::Result<()> {
         outcomes.iter_mut().for_each(|outcome| self.node.logged_requests.lock().complete_outcome(outcome));
         let has_details = self.details.complete_outcomes(self.node, self.peer, &mut outcomes).await;
-        // An incomplete disk waits for a quorum of active peers anyway, and any such quorum includes a voter.
-        if !has_details && !self.node.is_disk_complete.load(Ordering::Relaxed) {
+        // A quorum of active peers includes a voter.
+        let has_quorum =
+            (self.node.cluster.peers - self.node.get_view().inactive).len() >= self.node.cluster.get_quorum_size();
+        if !has_details && has_quorum && !self.node.is_disk_complete.load(Ordering::Relaxed) {
             return Err(io::Error::other("too few active peers have replied with the details of a landing"));
         }
         let _import_guard = self.allow_import().await?;

@@ -8,8 +8,7 @@ use quorate_types::{ExecutorIndex, Outcome};
 use quorate_wire::{CatchUpFrame, CatchUpReply, CatchUpRequest, CatchUpScope, Message, StorePosition};
 
 use super::CopyCounts;
-use super::key_digests::SharedOutcomes;
-use crate::{Driver, Node, ShardInput};
+use crate::{Driver, Node, RouterInput, ShardInput};
 
 /// A list of keys is sent after this many pages at the latest, so that the stream does not time out.
 const MAX_PAGE_COUNT: usize = 16;
@@ -27,29 +26,34 @@ impl<D: Driver> Node<D> {
     /// Offers what `request` needs of the outcomes from the sequence number `sequence` on, and sends the reply.
     pub(super) async fn serve_comparison(
         &self,
-        peer: ExecutorIndex,
         stream: &mut impl CatchUpStream,
         mut sequence: u64,
         request: &CatchUpRequest,
-        shared: &SharedOutcomes,
     ) -> io::Result<()> {
-        let mut reply = self.create_reply(peer, request.scope).await?;
+        let mut reply = self.create_reply().await?;
+        if request.scope == CatchUpScope::Join {
+            // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
+            let mut closed = self.query_shards(ShardInput::ListUnfinished).await.concat();
+            closed.retain(|intent| intent.close.is_some());
+            for intents in closed.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
+                stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
+            }
+        }
         let end_sequence = self.driver.get_store_status().outcome_count;
-        let is_gap = request.scope == CatchUpScope::Gap;
+        let is_gap = request.scope != CatchUpScope::Refusals;
         let end_us = if is_gap { u64::MAX } else { self.driver.get_monotonic_us() + MAX_DURATION_US };
         let is_offered =
             |outcome: &Outcome| (is_gap || outcome.get_signature().is_none()) && request.needs_outcome(outcome);
         while sequence < end_sequence && self.driver.get_monotonic_us() < end_us {
             let mut offered = Vec::new();
             for _ in 0..MAX_PAGE_COUNT {
-                let (start, limit) = shared.find_page(sequence, CatchUpFrame::MAX_ITEM_COUNT - offered.len());
-                let limit = limit.min(end_sequence.saturating_sub(start) as usize);
-                sequence = start;
+                let limit =
+                    (CatchUpFrame::MAX_ITEM_COUNT - offered.len()).min(end_sequence.saturating_sub(sequence) as usize);
                 if limit > 0 {
                     let outcomes;
-                    (outcomes, sequence) = self.driver.scan_outcomes(start, limit).await.map_err(io::Error::other)?;
-                    let unshared = outcomes.into_iter().filter(|outcome| !shared.contains_outcome(start, outcome));
-                    offered.extend(unshared.filter(is_offered));
+                    (outcomes, sequence) =
+                        self.driver.scan_outcomes(sequence, limit).await.map_err(io::Error::other)?;
+                    offered.extend(outcomes.into_iter().filter(is_offered));
                 }
             }
             stream.send_frame(CatchUpFrame::Keys(offered.iter().map(|outcome| outcome.key).collect())).await?;
@@ -90,7 +94,9 @@ impl<D: Driver> Node<D> {
                     counts.outcome_count += outcomes.len();
                     self.store_outcomes(peer, outcomes).await?;
                 }
+                CatchUpFrame::Unfinished(intents) => self.restore_intents(&intents),
                 CatchUpFrame::Reply(reply) => {
+                    self.driver.send_to_router(&mut vec![RouterInput::MergeEpochs(Box::new(reply.epochs))]);
                     self.query_shards(ShardInput::Flush).await;
                     return Ok((*reply, counts));
                 }

@@ -6,15 +6,12 @@ mod completion;
 mod details;
 mod gaps;
 mod inherited_damage;
-mod key_digests;
 mod overlooked;
 mod recent_landings;
 mod repair;
 mod server;
 mod stalled_log;
-mod store_verification;
 
 pub use client::CopyCounts;
 pub use gaps::FallbackCoverage;
-pub(super) use key_digests::KeyDigests;
 pub(super) use overlooked::LandingDigests;

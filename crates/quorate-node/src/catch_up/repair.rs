@@ -12,7 +12,7 @@ use std::io;
 
 use quorate_recovery::CatchUpStream;
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
-use quorate_wire::{CatchUpFrame, CatchUpScope, Damaged, InheritedDamage};
+use quorate_wire::{CatchUpFrame, Damaged, InheritedDamage};
 
 use super::details::DetailSources;
 use crate::{Driver, Node, ShardInput};
@@ -156,18 +156,13 @@ impl<D: Driver> Node<D> {
     }
 
     /// Sends the intact outcomes whose keys have one of `hashes`.
-    pub(super) async fn serve_repair(
-        &self,
-        peer: ExecutorIndex,
-        stream: &mut impl CatchUpStream,
-        hashes: Vec<u64>,
-    ) -> io::Result<()> {
+    pub(super) async fn serve_repair(&self, stream: &mut impl CatchUpStream, hashes: Vec<u64>) -> io::Result<()> {
         let is_ready = self.is_ready();
         // A disk that inherited a hash while it was complete counts as a recovering one does. Any other is no witness.
         let find_inherited = |hash: &u64| Some((*hash, *self.inherited_damage.read().get(hash)?));
         let inherited = InheritedDamage::from_iter(hashes.iter().filter_map(find_inherited));
         let is_active = is_ready && !inherited.values().any(|&was_complete| was_complete);
-        let is_source = self.create_reply(peer, CatchUpScope::Outcomes).await.is_ok();
+        let is_source = self.create_reply().await.is_ok_and(|reply| reply.phase.has_data());
         // An intent that finishes meanwhile is in this list, among the outcomes, or both.
         let mut unfinished = self.query_shards(ShardInput::ListUnfinished).await.concat();
         // A recovering executor keeps the intents that are past the retention until its activation.

@@ -4,9 +4,8 @@ use std::io;
 
 use quorate_recovery::CatchUpStream;
 use quorate_types::{ExecutorIndex, IntentKey};
-use quorate_wire::{CatchUpFrame, CatchUpReply, CatchUpRequest, CatchUpScope, StorePosition};
+use quorate_wire::{CatchUpFrame, CatchUpReply, CatchUpRequest, CatchUpScope, Phase, StorePosition};
 
-use super::key_digests::SharedOutcomes;
 use crate::{Driver, Node, RouterInput, ShardInput};
 
 /// After its reply, the source of the bulk sends its new outcomes at this interval, for at most that time.
@@ -14,21 +13,15 @@ const FOLLOW_INTERVAL_US: u64 = 10_000;
 const MAX_FOLLOW_TIME_US: u64 = 5_000_000;
 
 fn create_source_error() -> io::Error {
-    io::Error::other("this executor's disk is no source")
+    io::Error::other("this executor has no incarnation yet")
 }
 
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened. After [`io::ErrorKind::ResourceBusy`] the driver ends the process.
     pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let (shared, frame) = match stream.receive_frame().await? {
-            CatchUpFrame::KeyDigests(sums) => {
-                (self.serve_key_digests(stream, sums).await?, stream.receive_frame().await?)
-            }
-            frame => (SharedOutcomes::default(), frame),
-        };
-        let (request, reserved_keys) = match frame {
+        let (request, reserved_keys) = match stream.receive_frame().await? {
             CatchUpFrame::Request(request, reserved_keys) => (request, reserved_keys),
-            CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(peer, stream, hashes).await,
+            CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(stream, hashes).await,
             CatchUpFrame::DetailRequest(keys) => return self.serve_details(stream, keys).await,
             CatchUpFrame::DigestRequest { start_slot, end_slot } => {
                 return stream.send_frame(self.create_digest_frame(start_slot, end_slot).await).await;
@@ -37,11 +30,14 @@ impl<D: Driver> Node<D> {
         };
         let first_position = self.query_router(|reply| RouterInput::AcceptCatchUp(request.clone(), reply)).await;
         let mut position = first_position.ok_or_else(create_source_error)?;
-        if request.scope == CatchUpScope::Gap && self.count_inherited_hashes() > 0 {
+        if matches!(request.scope, CatchUpScope::Gap | CatchUpScope::Join) && self.count_inherited_hashes() > 0 {
             return Err(io::Error::other("this executor may lack a landing that awaits its repair"));
         }
-        if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
-            return self.serve_comparison(peer, stream, position.outcome_count, &request, &shared).await;
+        if request.scope == CatchUpScope::Join {
+            self.sync_log_for_peer().await?;
+        }
+        if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap | CatchUpScope::Join) {
+            return self.serve_comparison(stream, position.outcome_count, &request).await;
         }
         self.sync_log_for_peer().await?;
         // An outcome that resolves one of these later is among the pages, or is found by the requester's repair.
@@ -51,12 +47,12 @@ impl<D: Driver> Node<D> {
             stream.send_frame(CatchUpFrame::DamagedHashes(hashes)).await?;
         }
         // The long part goes first, so that the state below is recent when it arrives.
-        self.send_pages(stream, &request, &shared, &mut position).await?;
-        let reply = self.create_reply(peer, request.scope).await?;
+        self.send_pages(stream, &request, &mut position).await?;
+        let reply = self.create_reply().await?;
         let (counters, period_s) = (self.spending.get_counters(), self.spending.get_period_s());
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.query_shards(ShardInput::ListUnfinished).await.concat();
-        self.send_pages(stream, &request, &shared, &mut position).await?;
+        self.send_pages(stream, &request, &mut position).await?;
         self.send_overlooked_outcomes(stream, &request, &reserved_keys).await?;
         for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
@@ -74,9 +70,9 @@ impl<D: Driver> Node<D> {
         Ok(())
     }
 
-    pub(super) async fn create_reply(&self, peer: ExecutorIndex, scope: CatchUpScope) -> io::Result<CatchUpReply> {
-        let reply = self.query_router(|reply| RouterInput::CreateCatchUpReply(peer, reply)).await;
-        if scope.permits_source(reply.phase) { Ok(reply) } else { Err(create_source_error()) }
+    pub(super) async fn create_reply(&self) -> io::Result<CatchUpReply> {
+        let reply = self.query_router(RouterInput::CreateCatchUpReply).await;
+        if reply.phase != Phase::Starting { Ok(reply) } else { Err(create_source_error()) }
     }
 
     /// Sends the outcomes or their keys from `position` to the store's present end, and advances `position`. It names
@@ -85,19 +81,18 @@ impl<D: Driver> Node<D> {
         &self,
         stream: &mut impl CatchUpStream,
         request: &CatchUpRequest,
-        shared: &SharedOutcomes,
         position: &mut StorePosition,
     ) -> io::Result<()> {
         let end_sequence = self.driver.get_store_status().outcome_count;
         position.outcome_count = position.outcome_count.min(end_sequence);
         while position.outcome_count < end_sequence {
             let (mut outcomes, damaged_hashes);
-            let (start, limit) = shared.find_page(position.outcome_count, CatchUpFrame::MAX_ITEM_COUNT);
-            (outcomes, position.outcome_count, damaged_hashes) = self.scan_past_damage(start, limit).await?;
+            (outcomes, position.outcome_count, damaged_hashes) =
+                self.scan_past_damage(position.outcome_count, CatchUpFrame::MAX_ITEM_COUNT).await?;
             if !damaged_hashes.is_empty() {
                 stream.send_frame(CatchUpFrame::DamagedHashes(damaged_hashes)).await?;
             }
-            outcomes.retain(|outcome| request.needs_outcome(outcome) && !shared.contains_outcome(start, outcome));
+            outcomes.retain(|outcome| request.needs_outcome(outcome));
             let frame = match request.scope {
                 CatchUpScope::Outcomes => CatchUpFrame::OutcomePage(outcomes, *position),
                 _ => CatchUpFrame::KeyPage(outcomes.iter().map(|outcome| outcome.key).collect(), *position),
@@ -119,7 +114,7 @@ impl<D: Driver> Node<D> {
         let end_us = self.driver.get_monotonic_us() + MAX_FOLLOW_TIME_US;
         while self.is_ready() && self.get_view().inactive.contains(peer) && self.driver.get_monotonic_us() < end_us {
             self.driver.sleep(FOLLOW_INTERVAL_US).await;
-            self.send_pages(stream, request, &SharedOutcomes::default(), &mut position).await?;
+            self.send_pages(stream, request, &mut position).await?;
         }
         Ok(())
     }

@@ -246,8 +246,7 @@ impl<W> Intent<W> {
             (is_closed || !context.is_open() && voting.get_certificate().is_some())
                 && !voting.get_tally().has_refusal_proof(&cluster.quorums)
         };
-        if context.shared.view.has_second_quorum || cluster.find_quorum_delay_us(context.shared.view.inactive).is_none()
-        {
+        if cluster.find_quorum_delay_us(context.shared.view.inactive).is_none() {
             PendingReason::NoQuorum
         } else if self.get_voting().is_some_and(awaits_expiry) {
             PendingReason::AwaitingExpiry

@@ -31,6 +31,7 @@ fn waiters_of_finished_intents_do_not_accumulate_while_no_slot_or_block_arrives(
         peer_delays_us: vec![vec![100; 3]; 3],
         ledger_delays_us: vec![100; 3],
         lifetime_slots: 8,
+        fence_slots: 8,
         vote_timeout_us: 15_000,
         suspicion_timeout_us: 50_000,
     });

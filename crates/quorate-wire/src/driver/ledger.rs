@@ -68,6 +68,12 @@ pub trait Ledger {
         clock_offset_us: i64,
     ) -> Vec<(IntentKey, &'static str)>;
 
+    /// Returns the signed transaction of an epoch record with `memo` and its pin, unless the state feed has no slot.
+    fn build_record_transaction(&self, memo: &[u8]) -> Option<(Vec<u8>, Slot)>;
+
+    /// Sends the bytes of [`Ledger::build_record_transaction`] once, also during an emergency stop.
+    fn send_record_transaction(&self, bytes: &[u8]);
+
     fn get_ledger_status(&self) -> LedgerStatus;
 
     /// Returns the newest final slot, or the newest slot until the ledger has reported a final one.

@@ -3,17 +3,17 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use quorate_rules::{
-    FeePayerReport, Incarnation, Incarnations, IntentKind, MemberState, Proposal, Record, RefusalState, RefusalValue,
-    RefusedRequest, ViewId,
+    Epoch, EpochKnowledge, EpochRecord, FeePayerReport, Incarnation, Incarnations, IntentKind, MemberState, Proposal,
+    Record, RefusalState, RefusalValue, RefusedRequest, ViewId,
 };
 use quorate_types::{
     ActionHash, BlockTime, Budget, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome,
     OutcomeDetails, OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Resource, Signature, TokenId,
 };
 use quorate_wire::{
-    CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, CloseQuery, Counter, Frame, HeaderCodec, Heartbeat,
-    HeartbeatExtension, IntentTerms, LandingReport, LogPosition, LogRecord, Message, PersistentState, Phase,
-    RequestSummary, SpendingReport, StopIds, StorePosition, VoteCheck, decode_frame, encode_value,
+    CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, CloseQuery, Counter, EpochStatus, Frame, HeaderCodec,
+    Heartbeat, HeartbeatExtension, IntentTerms, LandingReport, LogRecord, Message, PersistentState, Phase,
+    RequestSummary, SpendingReport, StopHistory, StopStatus, StorePosition, VoteCheck, decode_frame, encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -24,8 +24,20 @@ const DEADLINE_MS: u64 = 1_800_000_000_300;
 const TERMS: IntentTerms = IntentTerms { key: KEY, kind: IntentKind::SlotBound(300), deadline_ms: DEADLINE_MS };
 const INCARNATION: Incarnation = Incarnation { slot: 300, counter: 2, nonce: 3 };
 const INCARNATIONS: Incarnations = Incarnations([INCARNATION; 7]);
-const LOG_POSITION: LogPosition = LogPosition { incarnation: INCARNATION, sequence: 4 };
 const STORE_POSITION: StorePosition = StorePosition { incarnation: INCARNATION, outcome_count: 5 };
+
+const EPOCH: Epoch = Epoch {
+    record: EpochRecord { number: 4, removed: ExecutorSet(1), join_numbers: [3; 7], incarnations: INCARNATIONS },
+    block: BlockTime { slot: 297, time_ms: DEADLINE_MS },
+};
+const EPOCHS: EpochKnowledge = EpochKnowledge { current: EPOCH, candidate: Some(EPOCH) };
+
+fn create_stop_history() -> StopHistory {
+    let mut stops = StopHistory::default();
+    stops.set_stop(1, 28);
+    stops.revoke_known_stops();
+    stops
+}
 
 fn create_outcome() -> Outcome {
     Outcome {
@@ -68,8 +80,6 @@ fn create_request() -> Request {
 fn create_record() -> Record {
     Record::default().with_ballot(1, create_vote(2, &[4])).with_close(RefusalReason::QuorumTimeout)
 }
-
-const STOP_IDS: StopIds = [Some(26), None, None, None, None, None, None];
 
 fn create_proposal() -> Proposal {
     let Request { pinned_slot, token, metadata, .. } = create_request();
@@ -137,34 +147,39 @@ pub fn list_frames() -> Vec<Frame> {
         can_submit: true,
         silent: ExecutorSet(0b10),
         stopped: ExecutorSet(4),
-        log_sequence: 9,
-        seen_position: Some(LOG_POSITION),
+        epoch: EpochStatus { number: 9, is_synced: true, followed_slot: 298, final_slot: 299 },
         outcome_count: 10,
         highest_outcome_slot: 11,
         ledger_id: 23,
         extension: Some(HeartbeatExtension {
-            is_disk_incomplete: false,
-            stop_id: Some(26),
-            unvoted_landing: Some((27, KEY)),
+            stop: Some(StopStatus { id: 26, expiry_slot: Some(308) }),
+            candidate_digest: Some(27),
+            proposal: Some(ExecutorSet(1)),
+            endorsement: Some(29),
+            is_forced: true,
             retention_watermark: 28,
         }),
         ..Heartbeat::default()
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
-    let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)] };
+    let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)], unconfirmed: vec![ExecutorSet(2)] };
     let amounts = vec![(Budget { token: create_outcome().details.token, resource: Resource::Transfer }, 19)];
     let spending = SpendingReport { period_start_s: 18, slot: 299, amounts, unconfirmed_amounts: vec![20] };
     messages
         .into_iter()
         .map(Frame::Message)
-        .chain([Frame::Heartbeat(heartbeat.into()), Frame::FeePayers(report), Frame::Spending(spending)])
+        .chain([
+            Frame::Heartbeat(heartbeat.into()),
+            Frame::Epochs(EPOCHS.into()),
+            Frame::FeePayers(report),
+            Frame::Spending(spending),
+        ])
         .collect()
 }
 
 fn list_log_records() -> [LogRecord; 10] {
     let progress = PersistentState {
         incarnations: INCARNATIONS,
-        log_position: LOG_POSITION,
         starts: vec![STORE_POSITION],
         followed_slot: 299,
         outcome_count: 16,
@@ -219,8 +234,8 @@ fn encodings_match_the_golden_vectors() {
     let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
     let progress = PersistentState {
         checkpoint: Some(checkpoint),
-        stop_ids: [Some(28); 7],
-        revoked_stop_ids: STOP_IDS,
+        epochs: EPOCHS,
+        stops: create_stop_history(),
         ..PersistentState::default()
     };
     for record in list_log_records().into_iter().chain([LogRecord::PersistentState(Box::new(progress))]) {
@@ -233,6 +248,7 @@ fn encodings_match_the_golden_vectors() {
     codec.decode_header(1, &mut &full_header[..]).unwrap();
     let request = CatchUpRequest {
         incarnations: INCARNATIONS,
+        epochs: EPOCHS,
         position: STORE_POSITION,
         scope: CatchUpScope::Outcomes,
         followed_slot: 7,
@@ -241,11 +257,13 @@ fn encodings_match_the_golden_vectors() {
     let reply = CatchUpReply {
         incarnations: INCARNATIONS,
         phase: Phase::Recovering,
-        seen_position: LOG_POSITION,
+        epochs: EPOCHS,
+        copied_number: Some(4),
+        verified_slot: 298,
         followed_slot: 299,
         retention_watermark: 17,
         refusal_positions: [STORE_POSITION; 7],
-        revoked_stop_ids: STOP_IDS,
+        stops: create_stop_history(),
     };
     let (request_hash, action_hash) = create_request().compute_hashes();
     encodings.extend([

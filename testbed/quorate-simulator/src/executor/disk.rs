@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use quorate_types::{IntentKey, Outcome, Slot};
-use quorate_wire::{Damaged, LogRecord, PersistentState};
+use quorate_wire::{Damaged, LogRecord};
 use rand::Rng;
 
 use crate::RollbackScope;
@@ -22,18 +22,6 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// Repeats the newest progress as a release without [`PersistentState::incomplete_sequences`] would have logged it.
-    pub fn remove_incomplete_sequences(&mut self) {
-        if let Some(LogRecord::PersistentState(progress)) =
-            self.read_records().0.into_iter().rfind(|record| matches!(record, LogRecord::PersistentState(_)))
-        {
-            self.append_record(&LogRecord::PersistentState(Box::new(PersistentState {
-                incomplete_sequences: None,
-                ..*progress
-            })));
-        }
-    }
-
     pub fn append_record(&mut self, record: &LogRecord) {
         let mut bytes = Vec::with_capacity(128);
         record.encode(&mut bytes);
@@ -140,11 +128,6 @@ impl Store {
         }
     }
 
-    /// Removes the outcome of `key` without a trace.
-    pub fn remove_outcome(&mut self, key: IntentKey) {
-        self.indexes.remove(&key);
-    }
-
     pub fn has_synced_copy(&self, key: IntentKey) -> bool {
         self.indexes.get(&key).is_some_and(|index| *index < self.synced_count && !self.damaged.contains_key(index))
     }
@@ -216,10 +199,6 @@ pub(crate) struct Disk {
     /// False after a wipe or a corruption.
     pub is_formatted: bool,
     pub is_stopped: bool,
-    /// The directory was copied since its last recovery, in a way that a process can detect.
-    pub has_moved: bool,
-    /// The log is from a release without a digest of the store, and not every peer was copied since.
-    pub is_store_unverified: bool,
     pub log: Log,
     pub store: Store,
 }

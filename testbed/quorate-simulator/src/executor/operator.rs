@@ -1,12 +1,15 @@
 //! What an operator changes in a running process: the emergency stop and the fee payers.
 
-use quorate_wire::StopFlag;
+use quorate_wire::{Clock, StopFlag, StopId};
 
 use super::Process;
 use super::driver::Output;
 use crate::environment::Environment;
 use crate::history::StopEvent;
 use crate::transaction::FEE_PAYERS;
+
+const FINAL_STOP_POLL_INTERVAL_US: u64 = 10_000;
+const FINAL_STOP_POLL_COUNT: usize = 3_000;
 
 impl Process {
     pub fn is_stopped(&self) -> bool {
@@ -18,11 +21,27 @@ impl Process {
         if !is_stopped && self.is_active() {
             environment.history.stop_events.push((environment.now_us, self.index, StopEvent::Resumed));
         }
+        // The calls of one moment are one command.
+        let command_us = environment.now_us;
         self.spawn(async move |node| {
-            if node.set_stopped(is_stopped).await.is_ok() && is_stopped && node.get_driver().is_stopped() {
-                node.get_driver().push_output(Output::StopConfirmed);
+            let driver = node.get_driver();
+            if !is_stopped {
+                return drop(node.resume().await);
+            }
+            if node.stop(Some(command_us)).await.is_ok() && driver.is_stopped() {
+                driver.push_output(Output::Stop(StopEvent::Confirmed));
+            }
+            for _ in (0..FINAL_STOP_POLL_COUNT).take_while(|_| driver.is_stopped()) {
+                if node.get_view().final_stop == Some(command_us) {
+                    return driver.push_output(Output::Stop(StopEvent::Final { command_us }));
+                }
+                driver.sleep(FINAL_STOP_POLL_INTERVAL_US).await;
             }
         });
+    }
+
+    pub(super) fn force_recovery(&self, id: StopId) {
+        self.spawn(async move |node| node.force_recovery(id).await.expect("the simulated stop cannot fail"));
     }
 
     /// Loads the fee payers that the conditions configure, as a reload of the configuration does.

@@ -1,32 +1,22 @@
 //! Runs the node core's tasks on a single-threaded executor, where the process has a thread for each.
 
-use std::cell::Cell;
 use std::io;
-use std::ops::RangeInclusive;
 use std::pin::Pin;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::channel::mpsc::unbounded;
 use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
 use futures::{FutureExt, StreamExt};
-use quorate_node::{BlockEntry, BlockReadError, CopyCounts, Task};
-use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
-use quorate_wire::{CatchUpReply, CatchUpRequest, CatchUpScope, Clock, Phase};
+use quorate_node::{BlockEntry, Task};
+use quorate_types::{ExecutorIndex, Slot};
+use quorate_wire::{CatchUpRequest, Clock};
 
 use super::driver::Output;
 use super::stream::{SimulatedStream, Socket};
 use super::{Input, Process, SimulatedNode};
 use crate::environment::{Environment, Event, to_executor_index};
 use crate::transaction::FEE_PAYERS;
-
-/// The peers whose state recovery has copied.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct RecoverySources {
-    pub all: ExecutorSet,
-    pub active: ExecutorSet,
-}
 
 async fn connect_to_peer(node: &SimulatedNode, peer: ExecutorIndex) -> io::Result<SimulatedStream> {
     let (driver, (sender, receiver)) = (node.get_driver(), oneshot::channel());
@@ -48,15 +38,7 @@ impl Process {
         match task {
             Task::FetchState { peer, request } => self.fetch_state(environment, peer, *request),
             Task::ScanBlocks { followed_slot } => self.scan_blocks(environment, followed_slot),
-            Task::RescanBlocks { slots } => self.rescan_blocks(environment, slots),
-            Task::Activate => {
-                self.get_disk().has_moved = false;
-                self.spawn(async |node| {
-                    node.activate().await;
-                    node.verify_store(async |peer| connect_to_peer(&node, peer).await).await;
-                    node.get_driver().get_machine().disk.is_store_unverified = false;
-                });
-            }
+            Task::Activate => self.spawn(async |node| node.activate().await),
             Task::AdoptDocument(_) | Task::ReportWait(_) => {}
         }
     }
@@ -81,24 +63,11 @@ impl Process {
 
     fn fetch_state(&self, environment: &mut Environment, peer: ExecutorIndex, request: CatchUpRequest) {
         let socket = self.open_connection(environment, peer);
-        let sources: Rc<Cell<RecoverySources>> = Rc::clone(&self.recovery_sources);
         self.spawn(async move |node| {
             let stream = socket.map(|socket| SimulatedStream(socket, node.get_driver().clone()));
             let stream = stream.ok_or(io::ErrorKind::HostUnreachable.into());
-            let record_source = |result: &io::Result<(CatchUpReply, CopyCounts)>| {
-                if let Ok((reply, _)) = result
-                    && request.scope != CatchUpScope::Refusals
-                {
-                    let RecoverySources { mut all, mut active } = sources.get();
-                    all.insert(peer);
-                    if reply.phase == Phase::Active {
-                        active.insert(peer);
-                    }
-                    sources.set(RecoverySources { all, active });
-                }
-            };
             let connect = async |peer| connect_to_peer(&node, peer).await;
-            node.fetch_state(peer, request, stream, connect, record_source).await;
+            node.fetch_state(peer, request, stream, connect, |_| {}).await;
         });
     }
 
@@ -118,20 +87,6 @@ impl Process {
         });
     }
 
-    fn rescan_blocks(&self, environment: &Environment, slots: RangeInclusive<Slot>) {
-        let read_block = |slot| (slot, Vec::from_iter(environment.history.ledger.read_block(slot)));
-        let blocks = Vec::from_iter(slots.clone().map(read_block));
-        let first_kept_slot = environment.history.ledger.first_kept_slot;
-        self.spawn(async move |node| {
-            let subscribe = |slot| match node.get_driver().get_machine().conditions.is_ledger_cut {
-                true => Err(BlockReadError::Unavailable),
-                false if slot < first_kept_slot => Err(BlockReadError::Missing),
-                false => Ok(blocks.iter().filter(move |block| block.0 >= slot).cloned().map(Ok)),
-            };
-            node.rescan_blocks(slots, subscribe).await;
-        });
-    }
-
     fn scan_blocks(&mut self, environment: &mut Environment, followed_slot: Slot) {
         let (sender, blocks) = unbounded();
         self.ledger_link.subscribe_blocks(environment, followed_slot, sender);
@@ -139,7 +94,7 @@ impl Process {
             let (mut blocks, mut skipped_slot) = (blocks.peekable(), 0);
             while let Some((block, entries)) = blocks.next().await {
                 let slot = block.slot;
-                let Some(entries) = entries else {
+                let Some((entries, records)) = entries else {
                     let connect = async |peer| connect_to_peer(&node, peer).await;
                     skipped_slot =
                         node.skip_blocks(slot.max(skipped_slot + 1), &[], connect).await.unwrap_or(skipped_slot);
@@ -157,6 +112,7 @@ impl Process {
                         node.get_driver().push_output(Output::Unwatched(entry.key));
                     }
                 };
+                node.scan_records(block, &records);
                 node.scan_block(block, Vec::into_iter(entries).inspect(note_unwatched)).await;
             }
         });

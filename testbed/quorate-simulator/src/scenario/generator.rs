@@ -269,10 +269,8 @@ impl Generator {
                 true => self.draw_duration_us(2 * SECOND),
                 false => self.random.random_range(0..self.duration_us),
             };
-            if !has_clone || is_compatible_with_clone(kind) {
-                scenario.add_fault(start_us, duration_us, Fault { kind, targets });
-                self.restart_times_us.extend(kind.kills_targets().then_some(start_us + duration_us));
-            }
+            scenario.add_fault(start_us, duration_us, Fault { kind, targets });
+            self.restart_times_us.extend(kind.kills_targets().then_some(start_us + duration_us));
         }
         // A re-pin after a restart tests what the restarted executor still knows.
         for _ in 0..2 * self.restart_times_us.len() {
@@ -344,25 +342,4 @@ impl Generator {
             _ => FaultKind::LedgerDelay { delay_us: self.random.random_range(0..2 * SECOND) },
         }
     }
-}
-
-/// Two live copies of one disk on both sides of a partition count as two voters, which the fault model excludes. A
-/// clone therefore meets only faults that leave the other executors in contact.
-fn is_compatible_with_clone(kind: FaultKind) -> bool {
-    matches!(
-        kind,
-        FaultKind::MessageLoss { .. }
-            | FaultKind::MessageDelay { .. }
-            | FaultKind::LedgerPartition
-            | FaultKind::FeedLag { .. }
-            | FaultKind::BlockLag { .. }
-            | FaultKind::FailedSend { .. }
-            | FaultKind::CorruptInput
-            | FaultKind::DivergentBuild
-            | FaultKind::Duplication { .. }
-            | FaultKind::SlowBuild { .. }
-            | FaultKind::ClockSkew { .. }
-            | FaultKind::LedgerLoss { .. }
-            | FaultKind::LedgerDelay { .. }
-    )
 }

@@ -13,8 +13,9 @@ fn start_bare_quorum() -> World {
 
 /// No fourth executor can sync this refusal, and no transaction can anchor it.
 #[test]
-fn refusal_is_answered_without_the_ledger() {
+fn refusal_is_answered_without_the_ledger_once_the_silent_members_are_removed() {
     let mut world = start_bare_quorum();
+    refuse_intent(&mut world, A, 1);
     let trigger = Trigger { settles: true, ..create_trigger(A) };
     world.apply_fault(FaultKind::LedgerPartition.with_targets(ALL));
     let call = world.fire_trigger(&trigger);

@@ -59,7 +59,7 @@ fn long_comparison_advances_in_parts_and_skips_no_refusal() {
     world.apply_fault(FaultKind::Delay { delay_us: 600 * MS, jitter_us: 0 }.with_targets([E]));
     world.undo_fault(partition);
     let get_compared_count = |world: &World, peer: ExecutorIndex| {
-        world.find_tracker(E).unwrap().create_catch_up_reply(peer).refusal_positions[peer].outcome_count
+        world.find_tracker(E).unwrap().create_catch_up_reply().refusal_positions[peer].outcome_count
     };
     assert!(world.wait_until(TIMEOUT_US, |world| get_compared_count(world, A) > 0));
     let stored_count = world.list_outcomes(E).len() as u64;
@@ -123,23 +123,11 @@ fn measure_recovery_us(fault: Option<FaultKind>) -> u64 {
 }
 
 #[test]
-fn silent_bulk_source_is_replaced_after_the_suspicion_timeout() {
+fn silent_bulk_source_costs_only_the_record() {
     let faults = [None, Some(FaultKind::Pause), Some(FaultKind::Partition { is_one_way: false })];
     let times_us = faults.map(measure_recovery_us);
-    assert!(times_us.iter().all(|&time_us| time_us < times_us[0] + 100 * MS), "times_us={times_us:?}");
-}
-
-#[test]
-fn empty_disk_is_no_source_of_a_cold_start() {
-    let mut world = start_world(create_settings());
-    refuse_intents(&mut world, 1);
-    world.apply_fault(FaultKind::SlowDisk { delay_us: 10 * SECOND }.with_targets([D, E]));
-    restart_executor(&mut world, A, FaultKind::Wipe);
-    world.run_for(SECOND);
-    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
-    restart_executor(&mut world, B, FaultKind::Kill);
-    world.run_for(10 * SECOND);
-    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Rebuilding);
-    assert_eq!(world.find_active_executors(), to_set(&[C]));
-    finish_run(&mut world);
+    assert!(
+        times_us.iter().all(|&time_us| time_us < times_us[0] + 200 * MS + create_settings().slot_us),
+        "times_us={times_us:?}"
+    );
 }

@@ -299,7 +299,7 @@ fn restart_forgets_no_hash_that_the_log_lacks() {
         world.apply_fault(FaultKind::Kill.with_targets(is_source_down.then_some(A)));
         restart_executor(&mut world, B, FaultKind::PowerLoss);
         world.run_for(10 * SECOND);
-        assert_eq!(world.find_active_executors().contains(B), !is_source_down);
+        assert_eq!(world.find_active_executors().contains(B), !(is_source_down && is_refusal));
         for trigger in &triggers {
             world.fire_trigger(&Trigger { executors: Some(to_set(&[C])), ..*trigger });
         }

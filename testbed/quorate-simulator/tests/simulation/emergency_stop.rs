@@ -199,12 +199,13 @@ fn intent_lands_although_its_other_voters_fail_after_the_certificate() {
 fn recovering_executor_rejects_a_resume() {
     let mut world = start_world(create_settings());
     stop_executors(&mut world, &ALL);
-    let outage = world.apply_fault(FaultKind::Kill.with_targets(ALL));
+    kill_executors(&mut world, &[E]);
+    let outage = kill_executors(&mut world, &ALL);
     world.undo_fault(outage);
     world.run_for(SECOND);
     world.set_stopped(to_set(&ALL), false);
     world.run_for(100 * MS);
-    assert_eq!(world.find_stopped_executors(), to_set(&ALL));
+    assert_eq!(world.find_stopped_executors(), to_set(&[A, B, C, D]));
     finish_run(&mut world);
 }
 
@@ -341,7 +342,7 @@ fn executor_that_is_refilling_its_disk_confirms_a_stop() {
 
 /// A and B know of the start on the empty directory only in memory, and forget it in a power loss.
 #[test]
-fn stop_on_an_empty_directory_is_confirmed_only_after_three_peers_have_synced_its_start() {
+fn stop_that_the_real_directory_would_undo_is_not_final() {
     let mut world = start_world(create_settings());
     let slow_disks = world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([A, B]));
     let outage = world.apply_fault(FaultKind::Kill.with_targets([E]));
@@ -350,13 +351,11 @@ fn stop_on_an_empty_directory_is_confirmed_only_after_three_peers_have_synced_it
     world.run_for(500 * MS);
     world.set_stopped(to_set(&[C, D, E]), true);
     world.run_for(2500 * MS);
-    let confirmations = world.get_history().stop_events.iter().filter(|event| event.2 == StopEvent::Confirmed);
-    let confirmed: ExecutorSet = confirmations.map(|event| event.1).collect();
     world.apply_fault(FaultKind::Kill.with_targets([C, D]));
     let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([A, B, E]));
     world.mount_disk(disk);
     [slow_disks, outage].into_iter().for_each(|fault| world.undo_fault(fault));
     await_activation(&mut world, E);
     assert!(!world.find_stopped_executors().contains(E), "the real disk has no stop");
-    assert_eq!(confirmed, to_set(&[C, D]));
+    assert!(world.get_history().stop_events.iter().all(|event| !matches!(event.2, StopEvent::Final { .. })));
 }

@@ -1,3 +1,4 @@
+use quorate_membership::RecoveryWait;
 use quorate_simulator::checkers::check_history;
 use quorate_simulator::{
     CallId, FaultId, FaultKind, IntentHistory, RollbackScope, SECOND, Scenario, Settings, Trigger, World,
@@ -91,4 +92,37 @@ pub fn finish_run(world: &mut World) {
     world.undo_all_faults();
     world.await_quiescence().unwrap();
     assert_eq!(check_history(world.get_history()), []);
+}
+
+pub fn kill_executors(world: &mut World, targets: &[ExecutorIndex]) -> FaultId {
+    world.apply_fault(FaultKind::Kill.with_targets(targets.iter().copied()))
+}
+
+pub fn get_wait(world: &World, index: ExecutorIndex) -> Option<RecoveryWait> {
+    world.find_tracker(index).unwrap().get_recovery_wait()
+}
+
+/// Returns the in-sync set as `index` knows it.
+pub fn get_members(world: &World, index: ExecutorIndex) -> ExecutorSet {
+    world.find_tracker(index).unwrap().get_members()
+}
+
+/// Has `ingress` refuse the intent `intent_number`, for which a quorum has voted.
+pub fn refuse_intent(world: &mut World, ingress: ExecutorIndex, intent_number: u64) -> Outcome {
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(ingress) });
+    world.run_for(SECOND);
+    world.undo_fault(failure);
+    let outcome = await_outcome(world, call);
+    assert_eq!(outcome.get_signature(), None);
+    outcome
+}
+
+/// Cuts `targets` off during a refusal, so that they leave the in-sync set, and reconnects them.
+pub fn remove_members(world: &mut World, targets: &[ExecutorIndex]) {
+    let (staying, intent_number) = (to_set(&ALL) - to_set(targets), 1 << 20 | world.get_time_us());
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets(targets.iter().copied()));
+    refuse_intent(world, staying.iter().next().unwrap(), intent_number);
+    world.undo_fault(partition);
+    assert!(world.wait_until(SECOND, |world| ALL.iter().all(|&index| get_members(world, index) == staying)));
 }

@@ -121,7 +121,7 @@ fn corrupt_log_is_rebuilt_from_peers_before_any_vote() {
     let mut world = start_world(create_settings());
     let outage = world.apply_fault(FaultKind::Kill.with_targets([D, E]));
     restart_executor(&mut world, A, FaultKind::CorruptLog);
-    world.run_for(10 * SECOND);
+    world.run_for(5 * SECOND);
     world.fire_trigger(&Trigger { executors: Some(to_set(&[A, B])), ..create_trigger(A) });
     world.run_for(SECOND);
     assert_eq!(world.find_active_executors(), to_set(&[B, C]));

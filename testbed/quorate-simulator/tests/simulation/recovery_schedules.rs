@@ -64,7 +64,7 @@ fn clone_and_original_never_both_complete_a_certificate() {
     drop_messages(&mut world, &[B, C], &[D, E]);
     drop_messages(&mut world, &[D, E], &[B, C]);
     world.apply_fault(FaultKind::Clone { peers: to_set(&[D, E]) }.with_targets([A]));
-    for intent_number in 0..250 {
+    for intent_number in 0..450 {
         world.fire_trigger(&Trigger { intent_number, ..create_trigger(B) });
         world.fire_trigger(&Trigger { intent_number, action: ActionKind::Instructions, ..create_trigger(D) });
         world.run_for(20 * MS);
@@ -94,7 +94,7 @@ fn undetected_rollback_with_lagging_scanners_lands_once() {
     world.run_for(5 * SECOND);
     let repin = world.fire_trigger(&create_trigger(D));
     world.run_for(5 * SECOND);
-    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Recovering, "A has met an unknown landing");
+    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Recovering, "D and E have not followed the blocks");
 
     finish_run(&mut world);
     assert_eq!(count_landings(&world), 1);
@@ -102,19 +102,7 @@ fn undetected_rollback_with_lagging_scanners_lands_once() {
 }
 
 #[test]
-fn rollback_that_a_peer_can_prove_needs_a_quorum_of_active_peers() {
-    let mut world = start_world(create_settings());
-    let backup = world.take_snapshot();
-    world.run_for(SECOND);
-    world.apply_fault(FaultKind::Kill.with_targets([B, C]));
-    restart_executor(&mut world, A, to_rollback(backup));
-    world.run_for(10 * SECOND);
-    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Rebuilding);
-    finish_run(&mut world);
-}
-
-#[test]
-fn any_quorum_starts_cold_within_five_seconds_and_keeps_its_answers() {
+fn any_quorum_starts_cold_within_eight_seconds_and_keeps_its_answers() {
     for quorum in (0..32).map(ExecutorSet).filter(|set| set.len() == 3) {
         let mut world = start_world(create_settings());
         let call = world.fire_trigger(&create_trigger(A));
@@ -122,7 +110,7 @@ fn any_quorum_starts_cold_within_five_seconds_and_keeps_its_answers() {
         world.apply_fault(FaultKind::PowerLoss.with_targets((to_set(&ALL) - quorum).iter()));
         let outage = world.apply_fault(FaultKind::PowerLoss.with_targets(quorum.iter()));
         world.undo_fault(outage);
-        assert!(world.wait_until(5 * SECOND, |world| world.find_active_executors() == quorum), "quorum={quorum:?}");
+        assert!(world.wait_until(8 * SECOND, |world| world.find_active_executors() == quorum), "quorum={quorum:?}");
         let query = world.fire_trigger(&Trigger { is_query: true, executors: Some(quorum), ..create_trigger(A) });
         assert_eq!(await_outcome(&mut world, query).status, outcome.status);
         finish_run(&mut world);
@@ -130,13 +118,13 @@ fn any_quorum_starts_cold_within_five_seconds_and_keeps_its_answers() {
 }
 
 #[test]
-fn late_source_does_not_prolong_a_cold_start() {
+fn late_sources_end_the_wait_of_a_cold_start() {
     let mut world = start_world(create_settings());
     let late_outage = world.apply_fault(FaultKind::PowerLoss.with_targets([D, E]));
     let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([A, B, C]));
     world.undo_fault(outage);
     world.run_for(2 * SECOND);
     world.undo_fault(late_outage);
-    assert!(world.wait_until(2 * SECOND, |world| world.find_active_executors() == to_set(&[A, B, C])));
+    assert!(world.wait_until(SECOND, |world| world.is_ready()));
     finish_run(&mut world);
 }

@@ -20,7 +20,7 @@ fn followed_slot_does_not_depend_on_an_unsynced_import() {
         // All start cold. A's scanner may pass the landing while its import from E awaits the sync, and D's request
         // then makes A append its progress.
         world.undo_all_faults();
-        world.apply_fault(FaultKind::BlockLag { delay_us: 60 * SECOND }.with_targets([B, C, D]));
+        let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 60 * SECOND }.with_targets([B, C, D]));
         world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[B, C]) }.with_targets([E]));
         world.apply_fault(FaultKind::Delay { delay_us: 2 * MS, jitter_us: 0 }.with_targets([E]));
         world.run_until(world.get_time_us().next_multiple_of(400 * MS) + 10 * MS);
@@ -32,6 +32,8 @@ fn followed_slot_does_not_depend_on_an_unsynced_import() {
         world.run_for((170 + seed % 40) * MS);
         world.apply_fault(FaultKind::Kill.with_targets([D, E]));
         restart_executor(&mut world, A, FaultKind::PowerLoss);
+        world.run_for(SECOND);
+        world.undo_fault(lag);
         await_activation(&mut world, A);
         assert_eq!(world.get_history().scan_gaps, [], "seed={seed}");
         finish_run(&mut world);
@@ -72,27 +74,6 @@ fn certificate_outlives_the_vote_of_a_restarted_voter() {
     assert!(world.get_history().intents[&call.key].votes.iter().all(|vote| vote.voter != D), "D has built too early");
     restart_executor(&mut world, A, FaultKind::Kill);
     assert!(await_outcome(&mut world, call).get_signature().is_some());
-    finish_run(&mut world);
-}
-
-#[test]
-fn unknown_landing_does_not_wait_for_a_rebuilding_peer() {
-    let mut world = start_world(create_settings());
-    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
-    world.run_for(200 * MS);
-    let backup = world.take_snapshot();
-    let call = world.fire_trigger(&create_trigger(A));
-    await_outcome(&mut world, call);
-    world.run_for(SECOND);
-    // C, which knows the landing, answers only after the others have met it in a block.
-    world.apply_fault(to_rollback(backup).with_targets([A]));
-    world.apply_fault(FaultKind::Wipe.with_targets([B]));
-    world.apply_fault(FaultKind::Kill.with_targets([C]));
-    world.undo_all_faults();
-    world.apply_fault(FaultKind::Kill.with_targets([C]));
-    world.run_for(5 * SECOND);
-    let tracker = world.find_tracker(D).unwrap();
-    assert!(tracker.get_phase() == Phase::Recovering && tracker.get_persistent_state().has_unknown_landing);
     finish_run(&mut world);
 }
 
@@ -174,7 +155,7 @@ fn nothing_is_sent_from_state_that_the_ledger_has_left_behind() {
 fn termination_that_found_no_peer_is_repeated_while_a_client_waits() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::Kill.with_targets([D, E]));
-    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets(ALL));
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
     world.run_for(200 * MS);
     let triggers = [A, B, C].map(|index| Trigger { pin: Pin::First { is_unchanged: true }, ..create_trigger(index) });
     let calls = triggers.map(|trigger| world.fire_trigger(&trigger));

@@ -1,0 +1,186 @@
+//! Decides from whom a start or a join copies, and collects the replies for the [`CopyRules`].
+
+use quorate_rules::{CopyRules, EpochNumber, EpochRecord, LogSequence, Sources};
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_wire::{CatchUpReply, Phase};
+
+use super::{MembershipTracker, RecoveryWait};
+
+/// The pause between two copies from one peer.
+const RETRY_INTERVAL_US: u64 = 100_000;
+/// A peer whose copies have failed for this long is reported, and no longer awaited.
+const FAILURE_TIMEOUT_US: u64 = 3_000_000;
+
+/// What held when a copy was requested.
+#[derive(Clone, Copy, Debug)]
+struct CopyTerms {
+    /// The source stores this epoch before it replies.
+    epoch: EpochRecord,
+    /// See [`Sources::past_expiry`].
+    is_past_expiry: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct PeerCopy {
+    running: Option<CopyTerms>,
+    completed: Option<(CopyTerms, CatchUpReply)>,
+    retry_us: u64,
+    first_failure_us: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Copies {
+    peers: [PeerCopy; MAX_EXECUTOR_COUNT],
+    /// The [`PersistentState::copied_number`](quorate_wire::PersistentState::copied_number) that the log has synced.
+    pub durable_number: Option<EpochNumber>,
+    /// The log record that raises it.
+    pending_sequence: Option<LogSequence>,
+    /// Until this time an operator's override applies.
+    pub forced_until_us: u64,
+}
+
+impl Copies {
+    pub fn new(durable_number: Option<EpochNumber>) -> Self {
+        Self { durable_number, ..Self::default() }
+    }
+
+    pub fn is_running(&self, peer: ExecutorIndex) -> bool {
+        self.peers[peer].running.is_some()
+    }
+
+    pub fn record_result(&mut self, now_us: u64, peer: ExecutorIndex, reply: Option<CatchUpReply>) {
+        let copy = &mut self.peers[peer];
+        let Some(terms) = copy.running.take() else { return };
+        copy.retry_us = now_us + RETRY_INTERVAL_US;
+        copy.first_failure_us = reply.is_none().then(|| copy.first_failure_us.unwrap_or(now_us));
+        copy.completed = reply.map(|reply| (terms, reply)).or(copy.completed);
+    }
+}
+
+impl MembershipTracker {
+    /// Returns the newest copy from `peer`, unless either side's incarnation is superseded.
+    fn get_copy(&self, peer: ExecutorIndex) -> Option<&(CopyTerms, CatchUpReply)> {
+        self.copies.peers[peer].completed.as_ref().filter(|(_, reply)| {
+            reply.incarnations.0[peer] == self.progress.incarnations.0[peer]
+                && Some(reply.incarnations.0[self.cluster.get_own_index()]) == self.incarnation
+        })
+    }
+
+    /// Returns the replies of the peers that have stored at least the epoch `min_number`.
+    pub(super) fn iter_replies(&self, min_number: EpochNumber) -> impl Iterator<Item = (ExecutorIndex, &CatchUpReply)> {
+        self.cluster.peers.iter().filter_map(move |peer| {
+            let (terms, reply) = self.get_copy(peer)?;
+            (terms.epoch.number >= min_number).then_some((peer, reply))
+        })
+    }
+
+    pub(super) fn find_replied_peers(&self) -> ExecutorSet {
+        self.iter_replies(0).map(|(peer, _)| peer).collect()
+    }
+
+    pub(super) fn find_failing_peers(&self, now_us: u64) -> ExecutorSet {
+        let is_failing = |failure_us| now_us >= failure_us + FAILURE_TIMEOUT_US;
+        (self.cluster.peers - self.silent)
+            .filter(|peer| self.copies.peers[peer].first_failure_us.is_some_and(is_failing))
+    }
+
+    pub(super) fn collect_sources(&self, now_us: u64, epoch: &EpochRecord) -> Sources {
+        let own = ExecutorSet::from_index(self.cluster.get_own_index());
+        let filter_peers = |test: &dyn Fn(ExecutorIndex, &CatchUpReply) -> bool| -> ExecutorSet {
+            self.iter_replies(epoch.number).filter(|&(peer, reply)| test(peer, reply)).map(|(peer, _)| peer).collect()
+        };
+        let past_expiry = filter_peers(&|peer, _| self.get_copy(peer).is_some_and(|(terms, _)| terms.is_past_expiry));
+        Sources {
+            all: own | filter_peers(&|_, _| true),
+            active: filter_peers(&|_, reply| reply.phase == Phase::Active),
+            with_data: own.filter(|_| self.progress.is_complete) | filter_peers(&|_, reply| reply.phase.has_data()),
+            undamaged: own.filter(|_| self.progress.copied_number.is_some())
+                | filter_peers(&|_, reply| reply.copied_number.is_some()),
+            synced: own.filter(|index| epoch.is_synced(index, self.progress.copied_number))
+                | filter_peers(&|peer, reply| epoch.is_synced(peer, reply.copied_number)),
+            past_expiry: own.filter(|_| !past_expiry.is_empty()) | past_expiry,
+            forced: own.filter(|_| self.is_forced(now_us))
+                | filter_peers(&|peer, _| self.peers[peer].heartbeat.get_extension().is_forced),
+        }
+    }
+
+    /// Returns the newest epoch whose sources satisfy `rule`. A copy stays valid for its epoch through later starts.
+    pub(super) fn find_copied_epoch(
+        &self,
+        now_us: u64,
+        rule: impl Fn(&CopyRules, &Sources, EpochNumber) -> bool,
+    ) -> Option<(EpochNumber, Sources)> {
+        let check_epoch = |epoch: &EpochRecord| {
+            let (executors, quorum_size) = (self.cluster.members, self.cluster.get_quorum_size());
+            let rules = CopyRules { executors, members: executors - epoch.removed, quorum_size };
+            let sources = self.collect_sources(now_us, epoch);
+            rule(&rules, &sources, epoch.number).then_some((epoch.number, sources))
+        };
+        let epochs = self.cluster.peers.iter().filter_map(|peer| Some(&self.get_copy(peer)?.0.epoch));
+        let current = &self.progress.epochs.current.record;
+        let epochs =
+            epochs.filter(|epoch| (epoch.removed, epoch.join_numbers) == (current.removed, current.join_numbers));
+        epochs.filter_map(check_epoch).max_by_key(|&(number, _)| number)
+    }
+
+    /// Starts a copy from each peer whose reply would add to the sources.
+    pub(super) fn request_copies(&mut self, now_us: u64) {
+        let epoch = self.progress.epochs.current.record;
+        for peer in Vec::from_iter(self.cluster.iter_nearest_peers(self.cluster.peers - self.silent)) {
+            let (heartbeat, copy) = (&self.peers[peer].heartbeat, &self.copies.peers[peer]);
+            let followed_slot = heartbeat.epoch.followed_slot.min(self.local.followed_slot);
+            let is_past_expiry = self.start.get_expiry_slot().is_some_and(|slot| followed_slot >= slot);
+            let is_useful = self.get_copy(peer).is_none_or(|(terms, reply)| {
+                terms.epoch.number < epoch.number
+                    || is_past_expiry && !terms.is_past_expiry
+                    || heartbeat.phase == Phase::Active && reply.phase != Phase::Active
+                    || heartbeat.epoch.is_synced && !epoch.is_synced(peer, reply.copied_number)
+            });
+            // The blocks are scanned for the fee payers of every source.
+            let is_source = heartbeat.phase != Phase::Starting && self.peers[peer].fee_payer_report_us.is_some();
+            let is_idle = copy.running.is_none() && now_us >= copy.retry_us && !self.refusal_copies.is_fetching(peer);
+            if is_useful && is_source && is_idle {
+                self.copies.peers[peer].running = Some(CopyTerms { epoch, is_past_expiry });
+                self.fetch_state(now_us, peer);
+            }
+        }
+    }
+
+    /// Makes an active member synced. Returns what that waits for.
+    pub(super) fn advance_join(&mut self, now_us: u64) -> Option<RecoveryWait> {
+        let (epoch, own_index) = (self.progress.epochs.current.record, self.cluster.get_own_index());
+        if epoch.removed.contains(own_index) || epoch.is_synced(own_index, self.progress.copied_number) {
+            return None;
+        }
+        let copied = self.find_copied_epoch(now_us, |rules, sources, number| {
+            number >= epoch.join_numbers[own_index] && rules.permits_join(sources)
+        });
+        if let Some((number, sources)) = copied {
+            self.decide_join_stop(number, &sources);
+            self.complete_copy(number);
+            return None;
+        }
+        if self.local.is_activated {
+            self.request_copies(now_us);
+        }
+        let (missing, failing) = (self.cluster.peers - self.find_replied_peers(), self.find_failing_peers(now_us));
+        Some(match (missing - self.silent).is_empty() {
+            true => RecoveryWait::Members { missing: self.get_members() & missing },
+            false => RecoveryWait::Replies { missing, failing },
+        })
+    }
+
+    /// Records that this disk has every refusal through the epoch `number`. That counts once the returned record is synced.
+    pub(super) fn complete_copy(&mut self, number: EpochNumber) -> LogSequence {
+        self.copies.peers.iter_mut().for_each(|copy| (copy.completed, copy.first_failure_us) = (None, None));
+        self.progress.copied_number = Some(number);
+        let sequence = self.append_persistent_state();
+        *self.copies.pending_sequence.insert(sequence)
+    }
+
+    pub(super) fn update_durable_copy(&mut self) {
+        if self.copies.pending_sequence.take_if(|sequence| self.log.is_synced(*sequence)).is_some() {
+            self.copies.durable_number = self.progress.copied_number;
+        }
+    }
+}

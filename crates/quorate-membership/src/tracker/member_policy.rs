@@ -1,0 +1,215 @@
+//! Chooses the in-sync set. Safety does not depend on it.
+//!
+//! A member is removed only while something waits for it, so an idle cluster still starts from any quorum of disks.
+
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_wire::Phase;
+
+use super::MembershipTracker;
+
+/// An awaited member is removed once it has been unresponsive for this long, or has been awaited this long and is suspected.
+const REMOVAL_TIMEOUT_US: u64 = 2_000_000;
+/// The same for a member whose heartbeats show no fault.
+const HEALTHY_REMOVAL_TIMEOUT_US: u64 = 10_000_000;
+/// A report of a wait counts for this long.
+const WAIT_REPORT_LIFETIME_US: u64 = 750_000;
+/// An executor is added after it has been healthy for this long. Each removal doubles that, up to the maximum.
+const MIN_PROBATION_US: u64 = 10_000_000;
+/// A membership that lasts this long also resets the count of removals.
+const MAX_PROBATION_US: u64 = 600_000_000;
+
+/// What this executor sees of the others at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+struct Observation {
+    members: ExecutorSet,
+    synced: ExecutorSet,
+    /// They are active, and heartbeats pass in both directions.
+    reachable: ExecutorSet,
+    suspected: ExecutorSet,
+    /// They are reachable and not suspected, and in contact with every executor that this one is.
+    healthy: ExecutorSet,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct ExecutorHistory {
+    unresponsive_since_us: Option<u64>,
+    healthy_since_us: Option<u64>,
+    member_since_us: Option<u64>,
+    removal_count: u32,
+    /// When the longest wait for it began, and when that was last reported.
+    wait_times_us: Option<(u64, u64)>,
+}
+
+#[derive(Default)]
+pub(super) struct MemberPolicy {
+    histories: [ExecutorHistory; MAX_EXECUTOR_COUNT],
+}
+
+fn update_start_time(since_us: &mut Option<u64>, now_us: u64, holds: bool) {
+    *since_us = holds.then(|| since_us.unwrap_or(now_us));
+}
+
+impl MemberPolicy {
+    pub fn record_wait(&mut self, now_us: u64, members: ExecutorSet, waited_us: u64) {
+        for member in members.iter() {
+            let (times_us, start_us) = (&mut self.histories[member].wait_times_us, now_us.saturating_sub(waited_us));
+            if times_us.is_none_or(|(known_us, reported_us)| {
+                start_us <= known_us || now_us > reported_us + WAIT_REPORT_LIFETIME_US / 2
+            }) {
+                *times_us = Some((start_us, now_us));
+            }
+        }
+    }
+
+    fn update_histories(&mut self, now_us: u64, observation: &Observation) {
+        for (index, history) in self.histories.iter_mut().enumerate() {
+            let is_member = observation.members.contains(index);
+            if let Some(since_us) = history.member_since_us.filter(|_| !is_member) {
+                history.removal_count =
+                    if now_us >= since_us + MAX_PROBATION_US { 1 } else { history.removal_count + 1 };
+            }
+            let is_responsive = (observation.reachable & observation.synced).contains(index);
+            update_start_time(&mut history.member_since_us, now_us, is_member);
+            update_start_time(&mut history.unresponsive_since_us, now_us, is_member && !is_responsive);
+            update_start_time(&mut history.healthy_since_us, now_us, !is_member && observation.healthy.contains(index));
+            history
+                .wait_times_us
+                .take_if(|&mut (_, reported_us)| !is_member || now_us > reported_us + WAIT_REPORT_LIFETIME_US);
+        }
+    }
+
+    fn is_overdue(&self, now_us: u64, index: ExecutorIndex, is_suspected: bool) -> bool {
+        let history = &self.histories[index];
+        let timeout_us = if is_suspected { REMOVAL_TIMEOUT_US } else { HEALTHY_REMOVAL_TIMEOUT_US };
+        history.wait_times_us.is_some_and(|(start_us, _)| {
+            now_us >= start_us + timeout_us
+                || history.unresponsive_since_us.is_some_and(|since_us| now_us >= since_us + REMOVAL_TIMEOUT_US)
+        })
+    }
+
+    fn has_passed_probation(&self, now_us: u64, index: ExecutorIndex) -> bool {
+        let history = &self.histories[index];
+        let probation_us = MAX_PROBATION_US.min(MIN_PROBATION_US << history.removal_count.saturating_sub(1).min(8));
+        history.healthy_since_us.is_some_and(|since_us| now_us >= since_us + probation_us)
+    }
+
+    fn choose_members(
+        &self,
+        now_us: u64,
+        own: ExecutorSet,
+        observation: &Observation,
+        quorum_size: usize,
+    ) -> ExecutorSet {
+        let Observation { members, synced, reachable, suspected, healthy } = *observation;
+        let overdue = (members - own).filter(|index| self.is_overdue(now_us, index, suspected.contains(index)));
+        if overdue.is_empty() {
+            members | healthy.filter(|index| self.has_passed_probation(now_us, index))
+        } else if (synced - overdue).len() >= quorum_size {
+            members - overdue
+        } else {
+            members | reachable
+        }
+    }
+}
+
+impl MembershipTracker {
+    /// Reports that a refusal has lacked the reply of `members` for `waited_us`.
+    pub fn handle_awaited_members(&mut self, now_us: u64, members: ExecutorSet, waited_us: u64) {
+        self.member_policy.record_wait(now_us, members, waited_us);
+    }
+
+    /// Returns the in-sync set that the next record should have.
+    pub(super) fn choose_members(&mut self, now_us: u64) -> ExecutorSet {
+        let (own_index, members, quorum_size) =
+            (self.cluster.get_own_index(), self.get_members(), self.cluster.get_quorum_size());
+        let forced = self.find_forced_executors(now_us);
+        if forced.contains(own_index) && forced.len() >= quorum_size && !self.is_active_synced_member() {
+            return forced;
+        }
+        if self.phase != Phase::Active {
+            return members;
+        }
+        let (own, reached) = (ExecutorSet::from_index(own_index), self.cluster.find_reachable_peers(&self.view));
+        let has_all_links = |peer: ExecutorIndex| {
+            let is_unheard = reached.iter().any(|other| self.view.silent_at[other].contains(peer));
+            (self.view.silent_at[peer] & reached).is_empty() && !is_unheard
+        };
+        let observation = Observation {
+            members,
+            synced: self.find_synced_members(),
+            reachable: own | reached,
+            suspected: self.view.suspected,
+            healthy: (reached - self.view.suspected).filter(has_all_links),
+        };
+        self.member_policy.update_histories(now_us, &observation);
+        self.member_policy.choose_members(now_us, own, &observation, quorum_size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+    const OWN: ExecutorSet = ExecutorSet(1);
+
+    fn observe(members: u8, reachable: u8) -> Observation {
+        let (members, reachable) = (ExecutorSet(members), ExecutorSet(reachable));
+        Observation {
+            members,
+            synced: members,
+            reachable,
+            suspected: ExecutorSet(0b11111) - reachable,
+            healthy: reachable,
+        }
+    }
+
+    /// Advances `now_us` until the policy changes the set, for at most an hour. Returns the set and the elapsed seconds.
+    fn wait_for_change(
+        policy: &mut MemberPolicy,
+        now_us: &mut u64,
+        observation: Observation,
+        awaited: u8,
+    ) -> (u8, u64) {
+        for elapsed_s in 0..3600 {
+            policy.record_wait(*now_us, ExecutorSet(awaited), elapsed_s * SECOND);
+            policy.update_histories(*now_us, &observation);
+            let members = policy.choose_members(*now_us, OWN, &observation, 3);
+            if members != observation.members {
+                return (members.0, elapsed_s);
+            }
+            *now_us += SECOND;
+        }
+        (observation.members.0, 3600)
+    }
+
+    #[test]
+    fn silent_member_stays_until_something_waits_for_it() {
+        let (policy, now_us) = (&mut MemberPolicy::default(), &mut 0);
+        assert_eq!(wait_for_change(policy, now_us, observe(0b11111, 0b01111), 0), (0b11111, 3600));
+        assert_eq!(wait_for_change(policy, now_us, observe(0b11111, 0b01111), 0b10000), (0b01111, 0));
+    }
+
+    #[test]
+    fn awaited_member_is_removed_later_if_its_heartbeats_show_no_fault() {
+        for (reachable, expected_s) in [(0b01111, 2), (0b11111, 10)] {
+            let change = wait_for_change(&mut MemberPolicy::default(), &mut 0, observe(0b11111, reachable), 0b10000);
+            assert_eq!(change, (0b01111, expected_s));
+        }
+    }
+
+    #[test]
+    fn probation_doubles_with_each_removal_up_to_ten_minutes() {
+        let (policy, now_us) = (&mut MemberPolicy::default(), &mut 0);
+        for expected_s in [10, 20, 40, 80, 160, 320, 600, 600] {
+            wait_for_change(policy, now_us, observe(0b11111, 0b01111), 0b10000);
+            assert_eq!(wait_for_change(policy, now_us, observe(0b01111, 0b11111), 0), (0b11111, expected_s));
+        }
+    }
+
+    #[test]
+    fn removal_that_would_leave_too_few_adds_the_reachable_executors_first() {
+        let change = wait_for_change(&mut MemberPolicy::default(), &mut 0, observe(0b00111, 0b01011), 0b00100);
+        assert_eq!(change, (0b01111, 2));
+    }
+}

@@ -1,0 +1,243 @@
+//! Epoch records, the fence, the in-sync set, and the starts that rest on them.
+
+use quorate_membership::RecoveryWait;
+use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, StopEvent, Trigger, World};
+use quorate_types::{ExecutorIndex, ExecutorSet};
+
+use crate::fixture::*;
+
+fn count_records(world: &World) -> usize {
+    world.get_history().ledger.records.len()
+}
+
+/// Returns how long `index` takes to become active.
+fn measure_start_us(world: &mut World, index: ExecutorIndex) -> u64 {
+    let start_us = world.get_time_us();
+    await_activation(world, index);
+    world.get_time_us() - start_us
+}
+
+fn land_intent(world: &mut World, ingress: ExecutorIndex, intent_number: u64) {
+    let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(ingress) });
+    assert!(await_outcome(world, call).get_signature().is_some(), "intent_number={intent_number}");
+}
+
+fn has_final_stop(world: &World) -> bool {
+    world.get_history().stop_events.iter().any(|event| matches!(event.2, StopEvent::Final { .. }))
+}
+
+#[test]
+fn start_with_every_peer_needs_no_record() {
+    let mut world = start_world(create_settings());
+    for (targets, kind) in [(&[A][..], FaultKind::Wipe), (&ALL, FaultKind::PowerLoss)] {
+        let fault = world.apply_fault(kind.with_targets(targets.iter().copied()));
+        world.undo_fault(fault);
+        let start_us = measure_start_us(&mut world, A);
+        assert!(start_us < 500 * MS, "start_us={start_us}");
+        world.await_quiescence().unwrap();
+    }
+    assert_eq!(count_records(&world), 0);
+}
+
+#[test]
+fn start_beside_three_peers_needs_one_record_and_beside_two_the_expiry() {
+    for (down, range_ms) in [(&[E][..], 0..1_000), (&[D, E], 6_400..7_600)] {
+        let mut world = start_world(create_settings());
+        kill_executors(&mut world, down);
+        restart_executor(&mut world, A, FaultKind::Kill);
+        let start_ms = measure_start_us(&mut world, A) / MS;
+        assert!(range_ms.contains(&start_ms), "down={down:?}, start_ms={start_ms}");
+        assert_eq!((count_records(&world), get_members(&world, A)), (1, to_set(&ALL)));
+        world.run_for(100 * MS);
+        land_intent(&mut world, A, 0);
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn start_without_a_peer_waits_for_the_record_payer() {
+    let mut world = start_world(create_settings());
+    let unfunded = world.apply_fault(FaultKind::UnfundedRecordPayer.with_targets(ALL));
+    kill_executors(&mut world, &[E]);
+    restart_executor(&mut world, A, FaultKind::Kill);
+    world.run_for(20 * SECOND);
+    assert_eq!(get_wait(&world, A), Some(RecoveryWait::Record { missing: to_set(&[E]) }));
+    world.undo_fault(unfunded);
+    await_activation(&mut world, A);
+}
+
+/// Starts a clone of A beside D and E, while the original runs beside B and C.
+fn split_cluster(world: &mut World) {
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([B, C]));
+    world.apply_fault(FaultKind::Clone { peers: to_set(&[D, E]) }.with_targets([A]));
+}
+
+/// Sends each side its own action for a new id every 200 ms, until the clone has been active for a while.
+fn fire_at_both_sides(world: &mut World) {
+    for intent_number in 0..60 {
+        world.fire_trigger(&Trigger { intent_number, ..create_trigger(B) });
+        world.fire_trigger(&Trigger { intent_number, action: ActionKind::Instructions, ..create_trigger(D) });
+        world.run_for(200 * MS);
+    }
+    assert!(world.is_clone_active(A));
+}
+
+#[test]
+fn record_of_a_clone_ends_the_original_across_a_partition() {
+    let mut world = start_world(create_settings());
+    split_cluster(&mut world);
+    fire_at_both_sides(&mut world);
+    assert!(world.find_tracker(A).is_none(), "the original runs");
+    assert!(world.get_history().ledger.landings.len() > 20);
+    finish_run(&mut world);
+}
+
+#[test]
+fn fence_stops_an_original_whose_side_gets_no_blocks() {
+    let mut world = start_world(create_settings());
+    split_cluster(&mut world);
+    world.apply_fault(FaultKind::BlockLag { delay_us: 15 * SECOND }.with_targets([B, C]));
+    // The clone has the conditions of A, so A's scanner must work, and its node omits the record instead.
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
+    fire_at_both_sides(&mut world);
+    assert!(world.find_tracker(A).is_some() && world.find_tracker(B).unwrap().get_view().is_fenced);
+    finish_run(&mut world);
+}
+
+#[test]
+fn lagging_scanners_cost_no_landing_while_every_peer_is_heard() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::BlockLag { delay_us: 15 * SECOND }.with_targets(ALL));
+    world.run_for(10 * SECOND);
+    land_intent(&mut world, A, 0);
+    finish_run(&mut world);
+}
+
+#[test]
+fn silent_member_is_removed_only_for_a_refusal_and_returns_after_its_probation() {
+    let mut world = start_world(create_settings());
+    let outage = kill_executors(&mut world, &[E]);
+    land_intent(&mut world, A, 1);
+    world.run_for(20 * SECOND);
+    assert_eq!(count_records(&world), 0);
+    let refusal = refuse_intent(&mut world, A, 0);
+    assert_eq!(get_members(&world, A), to_set(&[A, B, C, D]));
+    world.undo_fault(outage);
+    await_activation(&mut world, E);
+    world.run_for(9 * SECOND);
+    assert_eq!(get_members(&world, E), to_set(&[A, B, C, D]));
+    assert!(world.wait_until(3 * SECOND, |world| world.find_tracker(E).unwrap().is_synced()));
+    assert!(world.list_outcomes(E).contains(&refusal));
+    finish_run(&mut world);
+}
+
+#[test]
+fn failure_of_one_of_three_members_adds_the_others_first() {
+    let mut world = start_world(create_settings());
+    remove_members(&mut world, &[D, E]);
+    kill_executors(&mut world, &[C]);
+    refuse_intent(&mut world, A, 0);
+    assert_eq!(get_members(&world, A), to_set(&[A, B, D, E]));
+    finish_run(&mut world);
+}
+
+/// A, B and C refuse the id. A then starts from an earlier copy, beside D and E only.
+#[test]
+fn rolled_back_disk_waits_for_a_member_that_has_the_refusal() {
+    let mut world = start_world(create_settings());
+    let first_outage = kill_executors(&mut world, &[D, E]);
+    let backup = world.take_snapshot();
+    let refusal = refuse_intent(&mut world, A, 0);
+    let [absence_of_b, _] = [B, C].map(|index| kill_executors(&mut world, &[index]));
+    restart_executor(&mut world, A, to_rollback(backup));
+    world.undo_fault(first_outage);
+    world.run_for(20 * SECOND);
+    assert_eq!(get_wait(&world, A), Some(RecoveryWait::Members { missing: to_set(&[B, C]) }));
+    assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
+    // Two synced disks of three members could both be stale, so it takes the third or an override.
+    world.undo_fault(absence_of_b);
+    world.run_for(20 * SECOND);
+    assert_eq!(get_wait(&world, A), Some(RecoveryWait::Members { missing: to_set(&[C]) }));
+    world.undo_all_faults();
+    await_activation(&mut world, D);
+    let call = world.fire_trigger(&create_trigger(D));
+    assert_eq!(await_outcome(&mut world, call), refusal);
+    finish_run(&mut world);
+}
+
+#[test]
+fn final_stop_survives_the_rollback_of_two_disks() {
+    let mut world = start_world(create_settings());
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
+    let backup = world.take_snapshot();
+    world.set_stopped(to_set(&[A, B, C]), true);
+    assert!(world.wait_until(6 * SECOND, has_final_stop));
+    assert_eq!(get_members(&world, A), to_set(&[A, B, C]));
+    let rollback = world.apply_fault(to_rollback(backup).with_targets([A, B]));
+    [rollback, partition].into_iter().for_each(|fault| world.undo_fault(fault));
+    assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    assert_eq!(world.find_stopped_executors() & to_set(&[A, B, C]), to_set(&[A, B, C]));
+    // D and E adopt it when they join.
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_stopped_executors() == to_set(&ALL)));
+    finish_run(&mut world);
+}
+
+#[test]
+fn stop_is_final_only_after_a_delayed_copy_has_landed() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LedgerDelay { delay_us: 2 * SECOND }.with_targets(ALL));
+    world.fire_trigger(&create_trigger(A));
+    world.run_for(100 * MS);
+    world.set_stopped(to_set(&ALL), true);
+    assert!(world.wait_until(5 * SECOND, has_final_stop));
+    world.run_for(5 * SECOND);
+    assert_eq!(count_landings(&world), 1);
+    finish_run(&mut world);
+}
+
+#[test]
+fn stop_is_not_final_during_a_ledger_outage() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LedgerPartition.with_targets(ALL));
+    world.set_stopped(to_set(&ALL), true);
+    assert!(!world.wait_until(20 * SECOND, has_final_stop));
+    assert_eq!(world.find_stopped_executors(), to_set(&ALL));
+}
+
+/// A, B and C are the members. B and C are lost for good, and the others restart.
+fn lose_two_of_three_members() -> World {
+    let mut world = start_world(create_settings());
+    remove_members(&mut world, &[D, E]);
+    kill_executors(&mut world, &[B, C]);
+    let outage = kill_executors(&mut world, &[A, D, E]);
+    world.undo_fault(outage);
+    world
+}
+
+fn force_recovery(world: &mut World, targets: ExecutorSet) -> bool {
+    (0..20).any(|_| {
+        world.force_recovery(targets);
+        world.wait_until(SECOND, |world| world.find_active_executors() == targets)
+    })
+}
+
+#[test]
+fn override_starts_the_reachable_executors_stopped() {
+    let (mut world, reachable) = (lose_two_of_three_members(), to_set(&[A, D, E]));
+    assert!(!world.wait_until(TIMEOUT_US, |world| !world.find_active_executors().is_empty()));
+    assert!(force_recovery(&mut world, reachable));
+    assert_eq!((get_members(&world, D), world.find_stopped_executors()), (reachable, reachable));
+    world.set_stopped(reachable, false);
+    world.run_for(SECOND);
+    land_intent(&mut world, D, 0);
+    refuse_intent(&mut world, D, 1);
+    finish_run(&mut world);
+}
+
+#[test]
+fn override_fails_without_the_blocks() {
+    let mut world = lose_two_of_three_members();
+    world.apply_fault(FaultKind::MissingBlocks.with_targets([A]));
+    assert!(!force_recovery(&mut world, to_set(&[A, D, E])));
+    assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
+}
