@@ -1,4 +1,4 @@
-"""Upgrades a loaded deployment of an earlier release by the changelog's steps, and checks that every answer survives.
+"""Upgrades a loaded deployment of an earlier release by the steps of docs/upgrading.md, and checks every answer.
 
 The deployment comes from the earlier `quorate init`, and runs on loopback addresses. QUORATE_BINARY is the new binary.
 """
@@ -14,6 +14,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import tomllib
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +34,7 @@ HOST_NUMBERS = {"us-east-1": 11, "us-east-2": 12, "eu-central-1": 21, "eu-centra
 HOSTS = {name: f"{NETWORK}.{number}" for name, number in HOST_NUMBERS.items()}
 THREAD_COUNT = 16
 LOAD_DURATION_S = 8
+MIGRATION_KILL_COUNT = 6
 
 
 class Deployment:
@@ -50,6 +52,9 @@ class Deployment:
 
     def get_config_path(self, name: str) -> Path:
         return self.directory / "cluster/executors" / name / "executor.toml"
+
+    def read_record_payer(self) -> str:
+        return str(tomllib.loads(self.get_config_path(next(iter(HOSTS))).read_text())["record_payer"]["address"])
 
     def start_process(self, name: str, binary: str) -> None:
         if name == "ledger":
@@ -136,7 +141,32 @@ def check_answers(deployment: Deployment, answers: dict[str, Json | None]) -> No
         list(pool.map(check_answer, list(answers)))
 
 
-def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool, keeps_ledger: bool) -> None:
+def interrupt_migration(deployment: Deployment) -> None:
+    """Kills random executors at random times, and at the end of each phase, until all have the new format."""
+
+    def count_migrating() -> int:
+        return sum((deployment.directory / "cluster/data" / name / "migration").exists() for name in HOSTS)
+
+    def is_prepared(name: str) -> bool:
+        return (deployment.directory / "cluster/data" / name / "migration/digest").exists()
+
+    wait_until("the migration has begun", count_migrating)
+    for kill_index in range(MIGRATION_KILL_COUNT):
+        end_s = time.monotonic() + (random.uniform(0, 3) if kill_index < MIGRATION_KILL_COUNT / 2 else 60)
+        watched_name = random.choice(list(HOSTS))
+        was_prepared = is_prepared(watched_name)
+        while time.monotonic() < end_s and count_migrating() and (was_prepared or not is_prepared(watched_name)):
+            was_prepared = was_prepared and is_prepared(watched_name)
+            time.sleep(0.001)
+        time.sleep(random.uniform(0, 0.02))
+        names = random.sample(list(HOSTS), random.randint(1, len(HOSTS)))
+        deployment.stop_processes(names, is_crash=True)
+        print(f"killed {names} while {count_migrating()} were migrating and {sum(map(is_prepared, HOSTS))} prepared")
+        for name in names:
+            deployment.start_process(name, BINARY)
+
+
+def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool) -> None:
     answers: dict[str, Json | None] = {}
     first, second = random.sample(list(HOSTS), 2)
     for name in ["ledger", *HOSTS]:
@@ -145,7 +175,7 @@ def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool, keeps
     first_slot = deployment.call_ledger("getSlot")
     with run_load(deployment, "first", answers):
         time.sleep(LOAD_DURATION_S / 2)
-    earlier_keys, cursor = deployment.read_stream(first, "earliest")
+    _, cursor = deployment.read_stream(first, "earliest")
     with run_load(deployment, "second", answers):
         deployment.stop_processes([second], is_crash=True)
         deployment.start_process(second, old_binary)
@@ -157,13 +187,13 @@ def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool, keeps
         deployment.stop_processes(list(HOSTS), is_crash=False)
     print(f"before the upgrade: {Counter(answer and answer['status'] for answer in answers.values())}")
 
-    if not keeps_ledger:
-        deployment.stop_processes(["ledger"], is_crash)
-        deployment.start_process("ledger", BINARY)
-    for path in map(deployment.get_config_path, HOSTS):
-        path.write_text(re.sub(r"(?m)^collision_policy = .*\n", "", path.read_text()))
+    deployment.stop_processes(["ledger"], is_crash)
+    deployment.start_process("ledger", BINARY)
+    subprocess.run([BINARY, "migrate", "--cluster-dir", "cluster"], cwd=deployment.directory, check=True)
     for name in HOSTS:
         deployment.start_process(name, BINARY)
+    if is_crash:
+        interrupt_migration(deployment)
     deployment.wait_until_idle()
     with run_load(deployment, "third", answers):
         time.sleep(LOAD_DURATION_S / 4)
@@ -176,13 +206,16 @@ def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool, keeps
     deployment.wait_until_idle()
     check_answers(deployment, answers)
 
-    streamed_keys = earlier_keys + deployment.read_stream(first, cursor)[0]
-    assert len(streamed_keys) == len(set(streamed_keys)), "the earlier release's cursor has repeated an outcome"
+    assert deployment.call_executor(first, f"/v1/outcomes?cursor={cursor}")[0] == 410
+    streamed_keys = deployment.read_stream(first, "earliest")[0]
+    assert len(streamed_keys) == len(set(streamed_keys)), "the stream has repeated an outcome"
     missing_keys = set(map(compute_intent_key, answers)) - set(streamed_keys)
     assert not missing_keys, f"the stream lacks missing_keys={missing_keys}"
     slots = range(first_slot, deployment.call_ledger("getSlot") + 1)
     blocks = [deployment.call_ledger("getBlock", slot, {"transactionDetails": "signatures"}) for slot in slots]
-    landed = sorted(signature for block in blocks for signature in block["signatures"])
+    records = deployment.call_ledger("getSignaturesForAddress", deployment.read_record_payer())
+    signatures = {signature for block in blocks for signature in block["signatures"]}
+    landed = sorted(signatures - {record["signature"] for record in records})
     submitted = sorted(answer["signature"] for answer in answers.values() if answer and "signature" in answer)
     assert landed == submitted, f"the ledger and the answers differ in {set(landed) ^ set(submitted)}"
     print(f"after the upgrade: {len(answers)} ids and {len(landed)} landings agree")
@@ -191,15 +224,14 @@ def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool, keeps
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary")
-    parser.add_argument("--crash", action="store_true", help="kill the executors under load instead of draining them")
-    parser.add_argument("--keep-ledger", action="store_true", help="leave the earlier release's ledger running")
+    parser.add_argument("--crash", action="store_true", help="kill the executors under load, and during the migration")
     arguments = parser.parse_args()
     old_binary = str(Path(arguments.old_binary).resolve())
     directory = Path(tempfile.mkdtemp(prefix="quorate-upgrade-", dir="/var/tmp"))
     print(f"logs: {directory}")
     deployment = Deployment(directory, old_binary)
     try:
-        check_upgrade(deployment, old_binary, arguments.crash, arguments.keep_ledger)
+        check_upgrade(deployment, old_binary, arguments.crash)
     finally:
         deployment.stop_processes(list(deployment.processes), is_crash=True)
     shutil.rmtree(directory)

@@ -21,6 +21,7 @@ use crate::stream_pacer::{SharedLinkLoads, StreamPacer};
 
 /// Bytes that wait in the kernel would leave at TCP's rate instead of the pacer's.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// This executor's TLS identity and its peers. Cheap to clone.
 #[derive(Clone)]
@@ -236,6 +237,14 @@ impl PeerStream {
     pub fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
         self.socket.set_read_timeout(Some(timeout))?;
         self.socket.set_write_timeout(Some(timeout))
+    }
+
+    /// Lets reads and writes wait for as long as the peer's machine answers TCP's keepalive probes.
+    pub fn replace_timeout_with_keepalive(&self) -> io::Result<()> {
+        let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+        socket2::SockRef::from(&self.socket).set_tcp_keepalive(&keepalive)?;
+        self.socket.set_read_timeout(None)?;
+        self.socket.set_write_timeout(None)
     }
 
     /// Flushes the stream and ends it, so that the peer reads a clean end of file.

@@ -1,7 +1,9 @@
 //! Opens the transport that an executor's configuration describes.
 
 use quorate_config::{ExecutorConfig, Member, Redundancy, TlsIdentity};
-use quorate_transport::{LinkSettings, PeerLinks, PeerSettings, PeerSocket, StreamEndpoint, StreamSettings};
+use quorate_transport::{
+    LinkSettings, PeerLinks, PeerSettings, PeerSocket, SharedLinkLoads, StreamEndpoint, StreamSettings,
+};
 use rand::TryRngCore;
 
 use crate::clock::get_monotonic_us;
@@ -29,18 +31,22 @@ pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, Pe
     let executors: Vec<_> = config.executors.iter().map(convert_member).collect();
     let links = PeerLinks::new(&create_link_settings(config)?, get_monotonic_us(), || rand::rngs::OsRng.unwrap_err());
     let socket = PeerSocket::bind(config.listen.peer, &executors)?;
+    let streams = create_stream_endpoint(config, socket.get_link_loads())?;
+    Ok((socket, links, streams))
+}
+
+pub fn create_stream_endpoint(config: &ExecutorConfig, link_loads: SharedLinkLoads) -> anyhow::Result<StreamEndpoint> {
     let TlsIdentity { certificate_chain, private_key } = config.load_peer_identity()?;
     let stream_settings = StreamSettings {
         own_index: config.get_own_index(),
-        executors,
+        executors: config.executors.iter().map(convert_member).collect(),
         listen_address: config.listen.catch_up,
         server_name: TlsIdentity::PEER_SERVER_NAME,
         ca_certificates: config.load_ca_certificates()?,
         certificate_chain,
         private_key,
     };
-    let streams = StreamEndpoint::new(stream_settings, socket.get_link_loads())?;
-    Ok((socket, links, streams))
+    Ok(StreamEndpoint::new(stream_settings, link_loads)?)
 }
 
 fn create_link_settings(config: &ExecutorConfig) -> anyhow::Result<LinkSettings> {

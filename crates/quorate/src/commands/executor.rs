@@ -30,6 +30,7 @@ pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result
     signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
     super::reserve_resources()?;
     let config = ExecutorConfig::load(&arguments.config)?;
+    quorate_migration::migrate_data_directory(&config)?;
     let cpus = CpuList::from_thread()?;
     if !arguments.no_pinning && is_only_executor_on_machine(&config) && !cpus.has_quota() {
         // It keeps the list of `--cpus`, if there is one.

@@ -1,5 +1,7 @@
 //! Drives `quorate dev`, `fault` and `heal` as a user does.
 
+mod migration;
+
 use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
