@@ -22,3 +22,4 @@ If the rent changes across a block that a poll has missed, the window of states 
 A lower bound from a table of 22 Unicode ranges let some memos land and fail. The upper estimate that sets the default limit now decides, so an accepted memo succeeds.
 It rejects memos of 78 to 126 Chinese characters that would have succeeded; `compute_unit_limit` sends them anyway.
 The other instructions' defaults reduce what is left, but never below 200,000: eight token transfers have defaults above 1,400,000, and a short memo beside them must pass.
+The longest accepted memo of one character from every 16 code points below U+20000, about 8,300 in all, succeeded on agave 4.2.2. That took up to 137 s, so the test keeps a sample.

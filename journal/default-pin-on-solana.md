@@ -19,7 +19,7 @@ and a refusal costs more than a heartbeat's delay. `instructions` read no accoun
 **One peer's report counts only up to 4 blocks ahead of the quorum.** Otherwise one wrong feed would make every strategy wait and fail.
 
 **What remains without an SDK.** The ingress's node trails, and no executor that has the block is heard within 25 ms, or all of them are over 4 blocks ahead of the quorum.
-Each needs two faults. An SDK sends its last landing with the request, which closes both.
+Each needs two faults. An SDK sends its last landing with the request, which closes both, and any bot can pass `min_solana_slot`.
 
 **The wait is acknowledged.** SDKs take an executor for stalled after about 50 ms without an acknowledgement, and would have sent every strategy's intent to all executors.
 

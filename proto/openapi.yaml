@@ -427,6 +427,7 @@ components:
           minimum: 0
         fee_payer: { $ref: "#/components/schemas/Address" }
         dry_run: { type: boolean, default: false }
+        min_solana_slot: { type: integer, minimum: 0, description: The pin is a block at or after this Solana slot. It excludes a named pin. }
         label: { type: string, description: Up to 64 bytes of text that the outcome keeps. }
     LiquidationAction:
       type: object

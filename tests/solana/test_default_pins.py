@@ -3,7 +3,16 @@
 import uuid
 
 import pytest
-from solana_helpers import SOL, Cluster, build_action, build_top_up, build_transfer, create_address, wait_until
+from solana_helpers import (
+    CONFIRMED,
+    SOL,
+    Cluster,
+    build_action,
+    build_top_up,
+    build_transfer,
+    create_address,
+    wait_until,
+)
 from solders.keypair import Keypair
 from solders.pubkey import Pubkey
 
@@ -61,3 +70,14 @@ def test_ingress_without_a_node_leaves_the_id_of_a_strategy_unused(cluster: Clus
     finally:
         cluster.run_command("heal")
     cluster.wait_until_healthy()
+
+
+def test_pin_waits_for_the_min_solana_slot_or_leaves_the_id_unused(cluster: Cluster) -> None:
+    action = build_action([build_transfer(cluster.fee_payer, create_address(), STEP_LAMPORTS)])
+    min_slot = cluster.node.call_method("getSlot", CONFIRMED) + 2
+    answer = cluster.submit_intent(action, min_solana_slot=min_slot, window_ms=3000)
+    assert answer["pinned_slot"] >= cluster.node.get_block_height(min_slot)
+    request = {"intent_id": uuid.uuid4().hex, "action": action, "min_solana_slot": min_slot + 10_000}
+    status, answer = cluster.call_api(0, "/v1/intents", request)
+    assert (status, answer["error"]["code"]) == (503, "stale_feed")
+    assert cluster.read_outcome(1, request["intent_id"])["status"] == "unknown"

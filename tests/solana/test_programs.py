@@ -2,6 +2,7 @@
 
 import base64
 import struct
+import unicodedata
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -32,9 +33,15 @@ def test_longest_accepted_memo_is_the_last_that_lands(cluster: Cluster) -> None:
 
 
 def test_longest_accepted_memo_of_every_unicode_block_succeeds(cluster: Cluster) -> None:
-    """A block starts at a multiple of 16. Each range above these is one block, or unassigned."""
-    first_code_points = [*range(0, 0xD800, 16), *range(0xE000, 0x20000, 16), *range(0x20000, 0x110000, 4096)]
-    code_points = [*range(128), *(first + first // 16 % 16 for first in first_code_points)]
+    """A block starts at a multiple of 16. One character stands for the rows of equal names in a short range."""
+    samples = {
+        (
+            unicodedata.name(chr(code_point), "").partition(" ")[0],
+            code_point >> (9 if code_point < 0x20000 else 15),
+        ): code_point
+        for code_point in [*range(1, 0xD800, 16), *range(0xE001, 0x110000, 16)]
+    }
+    code_points = [*range(128), *samples.values()]
 
     def simulate_memo(code_point: int) -> None:
         length = len(chr(code_point).encode())

@@ -28,6 +28,8 @@ pub struct Intent {
     pub is_dry_run: bool,
     /// Up to 64 bytes of text that the outcome keeps. An empty label is none.
     pub label: Option<String>,
+    /// The pin is a block at or after this Solana slot. It excludes a named pin.
+    pub min_solana_slot: Option<Slot>,
 }
 
 impl Intent {
@@ -41,6 +43,7 @@ impl Intent {
             pinned_slot: None,
             is_dry_run: false,
             label: None,
+            min_solana_slot: None,
         }
     }
 
@@ -62,6 +65,7 @@ impl Intent {
             fee_payer: self.options.fee_payer.as_ref().map(encode_address),
             dry_run: self.is_dry_run,
             label: self.label.clone(),
+            min_solana_slot: self.min_solana_slot,
         }
     }
 }
@@ -115,6 +119,7 @@ impl TryFrom<proto::Intent> for Intent {
             pinned_slot: intent.pinned_slot,
             is_dry_run: intent.dry_run,
             label: intent.label,
+            min_solana_slot: intent.min_solana_slot,
         })
     }
 }

@@ -32,6 +32,7 @@ struct IntentJson {
     fee_payer: Option<Base58>,
     dry_run: Option<bool>,
     label: Option<String>,
+    min_solana_slot: Option<u64>,
 }
 
 /// The keys of all kinds. Serde's tagged enums buffer their input, which loses the path of an error.
@@ -141,6 +142,7 @@ pub fn parse_intent_json(bytes: &[u8]) -> Result<Intent, ApiError> {
         pinned_slot: json.pinned_slot,
         is_dry_run: json.dry_run.unwrap_or(false),
         label: json.label,
+        min_solana_slot: json.min_solana_slot,
     })
 }
 
@@ -257,6 +259,7 @@ pub fn format_intent_json(intent: &Intent) -> Value {
         "compute_unit_price": intent.options.compute_unit_price,
         "fee_payer": intent.options.fee_payer.map(|address| address.to_string()),
         "label": intent.label,
+        "min_solana_slot": intent.min_solana_slot,
         "dry_run": intent.is_dry_run.then_some(true),
     });
     json.as_object_mut().expect("the literal is an object").retain(|_, value| !value.is_null());

@@ -48,6 +48,17 @@ impl ExecutorEngine {
         }
     }
 
+    /// Applies `min_solana_slot` where slots are heights. Returns false if it has rejected the call.
+    fn raise_simulated_pin(&self, (request, waiter): &mut (Request, Waiter)) -> bool {
+        let Some(min_slot) = waiter.min_solana_slot else { return true };
+        request.pinned_slot = request.pinned_slot.max(min_slot);
+        let is_near = min_slot <= self.state_sender.borrow().newest_slot + 1;
+        if !is_near {
+            waiter.send_reply(Reply::Rejected(Rejection::StaleFeed));
+        }
+        is_near
+    }
+
     /// Returns only on another ledger than Solana.
     pub fn release_pinned_calls(&self) {
         let Some(solana) = self.node.get_driver().ledger.get_solana() else { return };
@@ -123,6 +134,9 @@ fn get_timeout_us(waiter: &Waiter) -> u64 {
 
 impl Engine for ExecutorEngine {
     fn submit(&self, batch: &mut Vec<(Request, Waiter)>) {
+        if self.node.get_driver().ledger.get_solana().is_none() {
+            batch.retain_mut(|call| self.raise_simulated_pin(call));
+        }
         if self.node.get_driver().ledger.lacks_receipts() {
             let calls = batch.drain(..).filter_map(|call| self.wait_for_default_pin(call));
             self.node.submit(calls.filter_map(|call| self.prepare_solana_call(call)));

@@ -36,9 +36,18 @@ impl PinWaits {
     pub fn add_call(&self, solana: &SolanaConnection, call: Call, cluster_time_us: u64) -> Option<Call> {
         let (request, waiter) = &call;
         let remaining_us = (request.deadline_ms * 1000).checked_sub(cluster_time_us);
-        let Some(remaining_us) = remaining_us.filter(|_| waiter.has_default_pin) else { return Some(call) };
+        let Some(remaining_us) = remaining_us.filter(|_| waiter.has_default_pin || waiter.min_solana_slot.is_some())
+        else {
+            return Some(call);
+        };
         let arrived_us = get_monotonic_us();
-        let wait = DefaultPinWait::new(arrived_us, remaining_us, request.pinned_slot, is_reading_state(&request.body));
+        let wait = DefaultPinWait::new(
+            arrived_us,
+            remaining_us,
+            request.pinned_slot,
+            is_reading_state(&request.body),
+            waiter.min_solana_slot,
+        );
         self.arrivals.lock().push(WaitingCall { call, wait, arrived_us, is_acknowledged: false });
         solana.request_poll();
         self.has_arrivals.notify_one();
@@ -65,6 +74,7 @@ impl PinWaits {
             let reading = reading.map(|reading| NodeReading {
                 sent_us: now_us.saturating_sub(reading.sent_at.elapsed().as_micros() as u64),
                 height: reading.height,
+                solana_slot: reading.solana_slot,
             });
             let mut pinned_calls = Vec::new();
             for mut entry in std::mem::take(&mut waiting) {

@@ -45,7 +45,14 @@ impl BackupSession {
             match caller.authorize_backup(now).and_then(|()| decode_header(&call)) {
                 Ok((key, deadline_ms)) => {
                     let sink = Arc::new(HeldBackup { session: self.clone(), call });
-                    let waiter = Waiter { sink, id: 0, timeout_ms: 0, named_key: None, has_default_pin: false };
+                    let waiter = Waiter {
+                        sink,
+                        id: 0,
+                        timeout_ms: 0,
+                        named_key: None,
+                        has_default_pin: false,
+                        min_solana_slot: None,
+                    };
                     backups.push(Backup { key, token, client_id: self.client_id, deadline_ms, waiter });
                 }
                 Err(error) => self.report_error(call.tag, error),

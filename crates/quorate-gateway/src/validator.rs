@@ -165,6 +165,16 @@ pub(crate) fn validate_window(intent: &Intent) -> Result<(), ApiError> {
     }
 }
 
+/// `names_pin` says whether the client set `pinned_slot`.
+pub(crate) fn validate_min_solana_slot(intent: &Intent, names_pin: bool) -> Result<(), ApiError> {
+    match intent.min_solana_slot {
+        Some(slot) if names_pin || intent.intent_id.starts_with('@') => {
+            Err(ApiError::from_field("min_solana_slot", slot, "none with a pinned_slot or a slot-bound id"))
+        }
+        _ => Ok(()),
+    }
+}
+
 pub(crate) fn validate_label(intent: &Intent) -> Result<(), ApiError> {
     match intent.label.as_ref().map_or(0, String::len) {
         0..=MAX_LABEL_BYTES => Ok(()),
@@ -189,7 +199,7 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
         }
         Rejection::Damaged => ErrorCode::Damaged.with_message("this executor's copy of the outcome is damaged"),
         Rejection::StaleFeed => ErrorCode::StaleFeed
-            .with_message(format_args!("the default pin is more than {MAX_FEED_LAG_SLOTS} slots behind the ledger, or on Solana may lack the newest confirmed block")),
+            .with_message(format_args!("the default pin is more than {MAX_FEED_LAG_SLOTS} slots behind the ledger, is before min_solana_slot, or on Solana may lack the newest confirmed block")),
         Rejection::LedgerUnavailable => ErrorCode::LedgerUnavailable
             .with_message("the executors cannot reach the ledger, so the intent would not land"),
         Rejection::TableUnavailable => ErrorCode::LookupTableUnavailable.with_message(

@@ -18,11 +18,12 @@ pub struct NodeReading {
     /// The monotonic time at which the last successful poll was sent.
     pub sent_us: u64,
     pub height: Slot,
+    pub solana_slot: Slot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PinDecision {
-    /// The call needs a poll that is sent after its arrival.
+    /// The call needs a poll that is sent after its arrival, and that shows its `min_solana_slot`.
     AwaitPoll,
     AwaitPeers,
     Pin(Slot),
@@ -39,14 +40,23 @@ pub struct DefaultPinWait {
     requested_slot: Slot,
     /// Whether the action reads ledger state. The bytes of any other are right at every pin, so it is never rejected.
     reads_state: bool,
+    min_solana_slot: Slot,
     /// The lowest pin that the bot cannot be ahead of, once it is known.
     min_slot: Option<Slot>,
 }
 
 impl DefaultPinWait {
-    pub fn new(now_us: u64, remaining_window_us: u64, requested_slot: Slot, reads_state: bool) -> Self {
-        let wait_us = MAX_WAIT_US.min(remaining_window_us / if reads_state { 2 } else { 4 });
-        Self { arrived_us: now_us, timeout_us: now_us + wait_us, requested_slot, reads_state, min_slot: None }
+    /// A request with `min_solana_slot` is treated like one that reads state.
+    pub fn new(
+        now_us: u64,
+        remaining_window_us: u64,
+        requested_slot: Slot,
+        reads_state: bool,
+        min_solana_slot: Option<Slot>,
+    ) -> Self {
+        let (reads_state, min_solana_slot) = (reads_state || min_solana_slot.is_some(), min_solana_slot.unwrap_or(0));
+        let timeout_us = now_us + MAX_WAIT_US.min(remaining_window_us / if reads_state { 2 } else { 4 });
+        Self { arrived_us: now_us, timeout_us, requested_slot, reads_state, min_solana_slot, min_slot: None }
     }
 
     /// `reading` is `None` while the polls fail.
@@ -55,7 +65,10 @@ impl DefaultPinWait {
         let min_slot = match self.min_slot {
             Some(slot) => slot,
             None => {
-                let own_height = reading.filter(|reading| reading.sent_us >= self.arrived_us).map(|each| each.height);
+                let is_new = |reading: &NodeReading| {
+                    reading.sent_us >= self.arrived_us && reading.solana_slot >= self.min_solana_slot
+                };
+                let own_height = reading.filter(is_new).map(|each| each.height);
                 match own_height {
                     None if has_time && reading.is_some() => return PinDecision::AwaitPoll,
                     None if self.reads_state => return PinDecision::Reject,
@@ -92,9 +105,17 @@ mod tests {
 
     /// The request arrives at 1,000 ms with the pin 100 and a window of 400 ms.
     fn list_decisions(reads_state: bool, steps: &[Step]) -> Vec<PinDecision> {
-        let mut wait = DefaultPinWait::new(1_000_000, 400_000, 100, reads_state);
+        run_steps(DefaultPinWait::new(1_000_000, 400_000, 100, reads_state, None), steps)
+    }
+
+    /// The Solana slot of a block is twice its height.
+    fn run_steps(mut wait: DefaultPinWait, steps: &[Step]) -> Vec<PinDecision> {
         let choose_pin = |&(now_ms, reading, pin_slot, newest_slot): &Step| {
-            let reading = reading.map(|(sent_ms, height)| NodeReading { sent_us: sent_ms * 1000, height });
+            let reading = reading.map(|(sent_ms, height)| NodeReading {
+                sent_us: sent_ms * 1000,
+                height,
+                solana_slot: 2 * height,
+            });
             wait.choose_pin(now_ms * 1000, reading, &NodeState { pin_slot, newest_slot, ..NodeState::default() })
         };
         steps.iter().map(choose_pin).collect()
@@ -116,6 +137,14 @@ mod tests {
         let reading = Some((1_000, 90));
         let steps = [(1_001, reading, 100, 100), (1_025, reading, 100, 102), (1_150, reading, 102, 103)];
         assert_eq!(list_decisions(true, &steps), [AwaitPeers, AwaitPeers, Pin(102)]);
+    }
+
+    #[test]
+    fn pin_waits_for_the_min_solana_slot_or_is_rejected() {
+        let wait = DefaultPinWait::new(1_000_000, 400_000, 100, false, Some(203));
+        let early = (1_030, Some((1_000, 101)), 101, 101);
+        assert_eq!(run_steps(wait, &[early, (1_100, Some((1_090, 102)), 102, 102)]), [AwaitPoll, Pin(102)]);
+        assert_eq!(run_steps(wait, &[early, (1_200, Some((1_190, 101)), 101, 101)]), [AwaitPoll, Reject]);
     }
 
     #[test]

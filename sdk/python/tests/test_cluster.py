@@ -401,3 +401,17 @@ async def test_tls_verifies_the_executor(options: ClientOptions, cluster: Cluste
                 await ExecutorClient(replace(tls_options, ca_pem=other_ca_pem), endpoint.name).get_status()
         finally:
             process.kill()
+
+
+async def test_outcome_keeps_the_label_and_the_pin_obeys_its_minimum(client: Client, options: ClientOptions) -> None:
+    intent = replace(create_intent(), label="desk/é", min_solana_slot=client.pin_slot + 1)
+    answer = await client.submit(intent)
+    assert isinstance(answer, Submitted) and answer.pinned_slot is not None
+    assert intent.min_solana_slot is not None and answer.pinned_slot >= intent.min_solana_slot
+    executor = ExecutorClient(options, answer.voters[0])
+    await client.get_intent(intent.intent_id, executor=answer.voters[0])
+    (outcome,) = await executor.find_outcomes([intent.intent_id])
+    assert (outcome.label, outcome.strategy) == ("desk/é", "liquidation")
+    for fields, message in [({"pinned_slot": client.pin_slot}, "min_solana_slot: expected none"), ({}, "stale_feed")]:
+        with pytest.raises(RejectedError, match=message):
+            await client.submit(replace(create_intent(), min_solana_slot=1 << 40, window_ms=1_000, **fields))

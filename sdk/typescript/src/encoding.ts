@@ -34,6 +34,7 @@ import {
 } from "./validation.js";
 
 const MAX_INTENT_ID_BYTES = 128;
+const MAX_LABEL_BYTES = 64;
 export const MAX_INTENT_BYTES = 16 << 10;
 const SLOT_BOUND_ID = /^@(0|[1-9][0-9]*):./s;
 const UNPAIRED_SURROGATE = /\p{Surrogate}/u;
@@ -47,6 +48,8 @@ export const INTENT_KEYS: readonly (keyof Intent)[] = [
   "computeUnitPrice",
   "feePayer",
   "dryRun",
+  "label",
+  "minSolanaSlot",
 ];
 const ACTION_KEYS: { [Kind in Action["kind"]]: readonly (keyof Extract<Action, { kind: Kind }>)[] } = {
   liquidation: ["kind", "position", "version"],
@@ -111,6 +114,8 @@ export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number,
   writeUint64(writer, INTENT.computeUnitPrice, "computeUnitPrice", intent.computeUnitPrice);
   if (intent.feePayer !== undefined) writeAddress(writer, INTENT.feePayer, "feePayer", intent.feePayer);
   if (intent.dryRun !== undefined) writer.uint32(INTENT.dryRun).bool(checkBoolean("dryRun", intent.dryRun));
+  if (intent.label !== undefined) writer.uint32(INTENT.label).string(checkLabel(intent.label));
+  writeUint64(writer, INTENT.minSolanaSlot, "minSolanaSlot", intent.minSolanaSlot);
   writeAction(writer, intent.action);
   const encoded = writer.ldelim().ldelim().finish();
   if (encoded.length > MAX_INTENT_BYTES) {
@@ -118,6 +123,11 @@ export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number,
     throw new RejectedError(413, "request_too_large", detail);
   }
   return encoded;
+}
+
+function checkLabel(label: string): string {
+  if (Buffer.byteLength(checkString("label", label)) <= MAX_LABEL_BYTES && !UNPAIRED_SURROGATE.test(label)) return label;
+  throw createFieldError("label", label, `at most ${MAX_LABEL_BYTES} bytes of UTF-8`);
 }
 
 export function replaceDefaultPin(encoded: Uint8Array, defaultPinSlot: number): Uint8Array {

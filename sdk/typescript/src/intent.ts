@@ -82,6 +82,10 @@ export interface Intent {
   readonly feePayer?: Address;
   /** Executors vote and never send. A dry run does not consume `intentId`. */
   readonly dryRun?: boolean;
+  /** Up to 64 bytes of text that the outcome keeps. */
+  readonly label?: string;
+  /** The pin is a block at or after this Solana slot. It excludes a named pin. */
+  readonly minSolanaSlot?: number | bigint;
 }
 
 /** Returns the text that identifies the intent in the outcome stream. Its bytes start the intent address. */

@@ -138,6 +138,7 @@ pub struct TipReading {
     pub sent_at: Instant,
     /// The node had confirmed no later block at `sent_at`.
     pub height: Slot,
+    pub solana_slot: Slot,
 }
 
 pub(super) struct TipPoller {
@@ -280,7 +281,8 @@ impl TipPoller {
         }
         self.last_poll.lock().reply = Some((Instant::now(), round_trip));
         if let Some(bank) = known {
-            *self.tip_reading.lock() = Some(TipReading { sent_at, height: bank.position.height });
+            let Position { solana_slot, height } = bank.position;
+            *self.tip_reading.lock() = Some(TipReading { sent_at, height, solana_slot });
         }
         Ok(())
     }

@@ -26,13 +26,19 @@ pub struct Arguments {
     #[arg(long, value_name = "KIND", group = "source")]
     example: Option<quorate_testbed::ExampleKind>,
     /// A whole body of POST /v1/intents; /dev/stdin reads standard input.
-    #[arg(long, group = "source", conflicts_with_all = ["intent_id", "window_ms", "pinned_slot"])]
+    #[arg(long, group = "source", conflicts_with_all = ["intent_id", "window_ms", "pinned_slot", "min_solana_slot", "label"])]
     file: Option<PathBuf>,
     #[arg(long, default_value_t = DEFAULT_WINDOW_MS)]
     window_ms: u32,
     /// [default: the newest slot that the fastest quorum holds]
     #[arg(long)]
     pinned_slot: Option<u64>,
+    /// The pin is a block at or after this Solana slot. It excludes a named pin.
+    #[arg(long)]
+    min_solana_slot: Option<u64>,
+    /// Up to 64 bytes of text that the outcome keeps.
+    #[arg(long)]
+    label: Option<String>,
     /// Executors vote and never send. The id stays unused.
     #[arg(long)]
     dry_run: bool,
@@ -56,7 +62,14 @@ impl Arguments {
             None => unreachable!("clap requires a source"),
         };
         let intent = Intent::new(self.intent_id.clone().expect("clap requires it without --file"), action);
-        Ok(Intent { window_ms: self.window_ms, pinned_slot: self.pinned_slot, is_dry_run: self.dry_run, ..intent })
+        Ok(Intent {
+            window_ms: self.window_ms,
+            pinned_slot: self.pinned_slot,
+            min_solana_slot: self.min_solana_slot,
+            label: self.label.clone(),
+            is_dry_run: self.dry_run,
+            ..intent
+        })
     }
 }
 

@@ -15,6 +15,7 @@ from .v1 import intent_pb2
 from .v1.executor_pb2 import Call, CallBatch
 
 MAX_INTENT_ID_BYTES = 128
+MAX_LABEL_BYTES = 64
 MAX_INTENT_BYTES = 16 << 10
 SLOT_BOUND_ID = re.compile(r"@(0|[1-9][0-9]*):.", re.DOTALL)
 BINCODE_HEADER = struct.Struct("<32sQ")
@@ -54,6 +55,12 @@ def encode_submit(tag: int, intent: Intent, triggered_at_ms: int, default_pin_sl
         message.compute_unit_price = check_unsigned("compute_unit_price", intent.compute_unit_price, 64)
     if intent.fee_payer is not None:
         message.fee_payer = encode_address("fee_payer", intent.fee_payer)
+    if intent.min_solana_slot is not None:
+        message.min_solana_slot = check_unsigned("min_solana_slot", intent.min_solana_slot, 64)
+    if intent.label is not None:
+        if not is_utf8(intent.label, MAX_LABEL_BYTES):
+            raise create_field_error("label", intent.label, f"at most {MAX_LABEL_BYTES} bytes of UTF-8")
+        message.label = intent.label
     message.dry_run = check_type("dry_run", intent.dry_run, bool)
     write_action(message, intent.action)
     if (byte_count := message.ByteSize()) > MAX_INTENT_BYTES:
@@ -73,13 +80,16 @@ def convert_to_backup(encoded: bytes) -> bytes:
     return BACKUPS_FIELD_KEY + encoded[1:]
 
 
+def is_utf8(text: object, max_bytes: int) -> bool:
+    try:
+        return isinstance(text, str) and len(text.encode()) <= max_bytes
+    except UnicodeEncodeError:
+        return False
+
+
 def parse_intent_id(intent_id: str) -> int | None:
     """Validates `intent_id`, and returns its slot if it has the slot-bound form."""
-    try:
-        is_valid = isinstance(intent_id, str) and 1 <= len(intent_id.encode()) <= MAX_INTENT_ID_BYTES
-    except UnicodeEncodeError:
-        is_valid = False
-    if not is_valid:
+    if not intent_id or not is_utf8(intent_id, MAX_INTENT_ID_BYTES):
         expected = f"1 to {MAX_INTENT_ID_BYTES} bytes of UTF-8"
     elif not intent_id.startswith("@"):
         return None

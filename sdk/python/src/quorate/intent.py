@@ -72,6 +72,10 @@ class Intent:
     fee_payer: Address | None = None
     dry_run: bool = False
     """Executors vote and never send. A dry run does not consume `intent_id`."""
+    label: str | None = None
+    """Up to 64 bytes of text that the outcome keeps."""
+    min_solana_slot: int | None = None
+    """The pin is a block at or after this Solana slot. It excludes a named pin."""
 
 
 def compute_intent_key(intent_id: str) -> str:

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Intent(_message.Message):
-    __slots__ = ("intent_id", "triggered_at_ms", "window_ms", "pinned_slot", "liquidation", "rebalance", "instructions", "custom", "compute_unit_limit", "compute_unit_price", "fee_payer", "dry_run", "label")
+    __slots__ = ("intent_id", "triggered_at_ms", "window_ms", "pinned_slot", "liquidation", "rebalance", "instructions", "custom", "compute_unit_limit", "compute_unit_price", "fee_payer", "dry_run", "label", "min_solana_slot")
     INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     TRIGGERED_AT_MS_FIELD_NUMBER: _ClassVar[int]
     WINDOW_MS_FIELD_NUMBER: _ClassVar[int]
@@ -21,6 +21,7 @@ class Intent(_message.Message):
     FEE_PAYER_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
+    MIN_SOLANA_SLOT_FIELD_NUMBER: _ClassVar[int]
     intent_id: str
     triggered_at_ms: int
     window_ms: int
@@ -34,7 +35,8 @@ class Intent(_message.Message):
     fee_payer: bytes
     dry_run: bool
     label: str
-    def __init__(self, intent_id: _Optional[str] = ..., triggered_at_ms: _Optional[int] = ..., window_ms: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., liquidation: _Optional[_Union[Liquidation, _Mapping]] = ..., rebalance: _Optional[_Union[Rebalance, _Mapping]] = ..., instructions: _Optional[_Union[Instructions, _Mapping]] = ..., custom: _Optional[_Union[Custom, _Mapping]] = ..., compute_unit_limit: _Optional[int] = ..., compute_unit_price: _Optional[int] = ..., fee_payer: _Optional[bytes] = ..., dry_run: bool = ..., label: _Optional[str] = ...) -> None: ...
+    min_solana_slot: int
+    def __init__(self, intent_id: _Optional[str] = ..., triggered_at_ms: _Optional[int] = ..., window_ms: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., liquidation: _Optional[_Union[Liquidation, _Mapping]] = ..., rebalance: _Optional[_Union[Rebalance, _Mapping]] = ..., instructions: _Optional[_Union[Instructions, _Mapping]] = ..., custom: _Optional[_Union[Custom, _Mapping]] = ..., compute_unit_limit: _Optional[int] = ..., compute_unit_price: _Optional[int] = ..., fee_payer: _Optional[bytes] = ..., dry_run: bool = ..., label: _Optional[str] = ..., min_solana_slot: _Optional[int] = ...) -> None: ...
 
 class Liquidation(_message.Message):
     __slots__ = ("position", "version")
