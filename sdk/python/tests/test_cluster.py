@@ -3,9 +3,11 @@
 import asyncio
 import base64
 import contextlib
+import os
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import AsyncGenerator
 from dataclasses import replace
 from functools import partial
@@ -415,3 +417,26 @@ async def test_outcome_keeps_the_label_and_the_pin_obeys_its_minimum(client: Cli
     for fields, message in [({"pinned_slot": client.pin_slot}, "min_solana_slot: expected none"), ({}, "stale_feed")]:
         with pytest.raises(RejectedError, match=message):
             await client.submit(replace(create_intent(), min_solana_slot=1 << 40, window_ms=1_000, **fields))
+
+
+OUTAGE_INTENT_COUNT = int(os.environ.get("QUORATE_TEST_OUTAGE_INTENT_COUNT", "2000"))
+
+
+@pytest.mark.parametrize("fault", ["partition", "pause", "kill"])
+async def test_intents_of_an_outage_land_when_a_quorum_returns(
+    client: Client, options: ClientOptions, cluster: Cluster, fault: str
+) -> None:
+    """The outage outlasts the pins that the intents start with."""
+    for executor in cluster.description["executors"]:
+        await wait_until_serving(options, executor["name"])
+    await run_command(cluster, "fault", fault, "us-east-2", "eu-central-1", "eu-central-2")
+    try:
+        if fault == "partition":
+            await run_command(cluster, "fault", "link_partition", "us-east-2", "--peers", "eu-central")
+        await wait_for_block(cluster, cluster.call_ledger("getSlot") + 3)
+        futures = [client.submit(create_intent(window_ms=55_000)) for _ in range(OUTAGE_INTENT_COUNT)]
+        await wait_for_block(cluster, cluster.call_ledger("getSlot") + 12)
+    finally:
+        await run_command(cluster, "heal")
+    answers = await asyncio.gather(*futures, return_exceptions=True)
+    assert Counter(repr(answer) for answer in answers if not isinstance(answer, Submitted)) == {}
