@@ -1,9 +1,7 @@
 //! Configuration, topology, token and key files.
 #![no_main]
 
-use quorate_config::{
-    ClientConfig, ClusterPlan, ExecutorFile, KeyAlgorithm, Keypair, PublicKey, Token, Topology,
-};
+use quorate_config::{ClientConfig, ClusterPlan, ExecutorFile, KeyAlgorithm, Keypair, PublicKey, Token, Topology};
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     let _ = ExecutorFile::parse(text);

@@ -24,7 +24,15 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         assert_eq!(decode_body(&body).ok(), Some((action, options)));
     }
     let (key, body) = (IntentKey([1; 16]), data.to_vec().into());
-    let request = Request { key, pinned_slot: SLOT, deadline_ms: 0, flags: Default::default(), token: None, body };
+    let request = Request {
+        key,
+        pinned_slot: SLOT,
+        deadline_ms: 0,
+        flags: Default::default(),
+        token: None,
+        metadata: Default::default(),
+        body,
+    };
     if let Ok(message) = BUILDER.build_message(&request, &STATE) {
         let built = message.attach_signature(quorate_types::Signature([0; 64]));
         assert!(parse_transaction(&built.bytes).is_ok());
