@@ -35,9 +35,7 @@ pub fn write_initial_state(directory: &DataDirectory, store: &OutcomeStore, stat
         ..PersistentState::from_init()
     };
     let mut records = vec![LogRecord::PersistentState(Box::new(persistent_state))];
-    let updated_s = state.checkpoint.time_ms / 1000;
-    let counters = state.sums.into_iter().map(|(budget, spent)| (budget, quorate_wire::Counter { updated_s, spent }));
-    records.push(LogRecord::Spending(counters.collect()));
+    records.extend(quorate_spending::create_initial_records(state.checkpoint.slot, state.period_start_s, state.sums));
     let (fingerprints, mut batch) = (FingerprintWriter::default(), RecordBatch::new());
     fingerprints.update_fingerprint(store)?;
     fingerprints.encode_records(&records, &mut batch);

@@ -238,7 +238,7 @@ fn add_cap_metrics(scrape: &Scrape, caps: &[CapStatus]) {
     };
     add("quorate_cap_maximum", "A cap per period, in lamports or a mint's base units.", |cap| cap.maximum);
     add("quorate_cap_spent", "What has landed in the present period.", |cap| cap.spent);
-    add("quorate_cap_reserved", "The amounts of this executor's votes on intents without an outcome.", |cap| cap.reserved);
+    add("quorate_cap_reserved", "The further amount that this executor has reserved or spent.", |cap| cap.reserved);
 }
 
 #[rustfmt::skip]

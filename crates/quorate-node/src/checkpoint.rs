@@ -18,7 +18,7 @@ impl<D: Driver> Node<D> {
         let mut previous_log_end = None;
         loop {
             self.driver.sleep(self.settings.checkpoint_interval_us).await;
-            // Only the activation counts the logged charges, and it needs both their votes and their copied outcomes.
+            // The logged requests complete the outcomes that the recovery copies.
             if !self.is_ready() {
                 previous_log_end = None;
                 let now_us = self.driver.get_monotonic_us();
@@ -30,7 +30,7 @@ impl<D: Driver> Node<D> {
             }
             let log_end = self.driver.get_log_end();
             self.query_shards(ShardInput::StartLogEpoch).await;
-            self.append_spending_counters();
+            self.append_spending_checkpoint();
             let deletion_floor = self.store_checkpoint().await;
             previous_log_end.replace(log_end).into_iter().for_each(|ticket| self.driver.truncate_log(ticket));
             self.driver.set_retention_watermark(deletion_floor);

@@ -3,7 +3,7 @@
 use futures::channel::oneshot;
 use quorate_rules::{Epoch, EpochKnowledge};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
-use quorate_voting::{BuildId, BuildResult, Event, ReturnedPeers};
+use quorate_voting::{BuildId, BuildResult, Event};
 use quorate_wire::{
     Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Membership, Message, Rejection, Reply,
     StorePosition, Ticket, UnfinishedIntent,
@@ -60,7 +60,6 @@ pub enum ShardInput<W> {
     },
     /// Every landing through this block has been passed on.
     Block(BlockTime),
-    ReturnedPeers(Box<ReturnedPeers>),
     Restore(UnfinishedIntent),
     Flush(oneshot::Sender<()>),
     StartLogEpoch(oneshot::Sender<()>),

@@ -23,9 +23,8 @@ mod epoch_records;
 mod input;
 mod logged_requests;
 mod retention;
-mod returning_peers;
 mod router;
-mod spending_reports;
+mod spending;
 mod stop;
 mod worker;
 
@@ -147,7 +146,8 @@ pub struct Node<D> {
 impl<D: Driver> Node<D> {
     /// The unfinished intents of `replay` are the first input of the shards, so no peer can copy them without those.
     pub fn new(driver: D, cluster: Arc<Cluster>, settings: NodeSettings, replay: &Replay) -> Self {
-        let spending = SpendingMeter::new(replay.spending.clone());
+        let spending = SpendingMeter::new(cluster.get_own_index(), cluster.members.len());
+        replay.spending.iter().for_each(|record| spending.lock_accounts().apply_record(record));
         let offset_us = driver.measure_wall_offset_us();
         let view = View {
             clock_offset_us: offset_us,
@@ -182,7 +182,7 @@ impl<D: Driver> Node<D> {
             bulk_source: AtomicCell::new(None),
             logged_outcomes: Mutex::new(replay.outcomes.clone()),
             is_import_allowed: async_lock::RwLock::new(true),
-            logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished, &spending)),
+            logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished)),
             landing_digests: Mutex::default(),
             incomplete_sequences: Mutex::new(replay.progress.incomplete_sequences.clone()),
             unserved_request_times_us: Mutex::default(),

@@ -10,13 +10,12 @@ use quorate_membership::{
 };
 use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
+use quorate_spending::SpendingReporter;
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, Slot};
 use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Ticket};
 
 use crate::admission::PathMonitor;
 use crate::epoch_records::RecordSender;
-use crate::returning_peers::ReturnDetector;
-use crate::spending_reports::SpendingReporter;
 use crate::stop::OperatorCommand;
 use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
 
@@ -64,7 +63,6 @@ pub struct FrameRouter<D: Driver, C> {
     path_monitor: PathMonitor,
     record_sender: RecordSender,
     spending_reporter: SpendingReporter,
-    return_detector: ReturnDetector,
     advanced_us: u64,
     /// Until this time a request may carry a default pin that has expired.
     old_pin_until_us: u64,
@@ -92,8 +90,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             wait_report_us: (node.driver.get_monotonic_us(), FIRST_WAIT_REPORT_US),
             path_monitor: PathMonitor::default(),
             record_sender: RecordSender::default(),
-            spending_reporter: SpendingReporter::default(),
-            return_detector: ReturnDetector::default(),
+            spending_reporter: SpendingReporter::new(nonce),
             is_superseded: false,
             old_pin_until_us: 0,
             quorum_return_end_us: 0,
@@ -180,9 +177,10 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     }
                 }
                 Frame::Spending(report) if self.node.is_ready() => {
-                    let spending = self.node.get_spending();
-                    spending.adopt_report(&report, self.get_followed_slot());
-                    spending.refund_presumed_spending(&report, sender, &self.node.cluster);
+                    let mut accounts = self.node.spending.lock_accounts();
+                    let records = self.spending_reporter.handle_report(&mut accounts, sender, incarnations, &report);
+                    drop(accounts);
+                    self.node.append_spending_records(records);
                 }
                 Frame::Spending(_) => {}
                 Frame::Document(message) => self.documents.handle_message(now_us, sender, *message),
@@ -392,17 +390,13 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
 
     fn send_spending_report(&mut self, followed_slot: Slot) {
         let (node, now_us) = (&self.node, self.advanced_us);
-        let max_slot = self.state.newest_slot + node.cluster.settings.lifetime_slots;
-        let get_spending = || node.get_spending();
-        if let Some(report) = self.spending_reporter.poll_report(now_us, followed_slot, max_slot, get_spending) {
-            let receivers = node.cluster.peers - self.tracker.get_view().inactive;
+        let receivers = node.cluster.peers - self.tracker.get_view().inactive;
+        let mut accounts = node.spending.lock_accounts();
+        accounts.set_verified_block(followed_slot, node.get_cluster_time_us() / 1_000_000);
+        let report = self.spending_reporter.poll_report(&mut accounts, now_us, receivers);
+        drop(accounts);
+        if let Some(report) = report {
             self.channel.send_frame(now_us, receivers, &Frame::Spending(report), Delivery::REPAIR);
-        }
-        let view = self.tracker.get_view();
-        if let Some(returned) = self.return_detector.poll_returned_peers(now_us, &node.cluster, &view)
-            && node.spending.find_period_start_s().is_some()
-        {
-            node.broadcast_input(|| ShardInput::ReturnedPeers(Box::new(returned)));
         }
     }
 

@@ -42,12 +42,6 @@ pub fn assess_disk_damage(
         ),
         _ => (DiskDamage::UnknownLoss, PersistentState::default()),
     };
-    // The gap may hold the record that has counted a charge, which the later totals then include. The peers supply the rest.
-    for record in &mut records[..gap_index.unwrap_or(0)] {
-        if let LogRecord::Intent { requests, .. } = record {
-            requests.iter_mut().for_each(|request| request.charge.clear());
-        }
-    }
     records.retain(|record| !matches!(record, LogRecord::PersistentState(_)));
     records.push(LogRecord::PersistentState(Box::new(progress)));
     Some(damage)

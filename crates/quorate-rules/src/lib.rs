@@ -6,6 +6,7 @@
 //! | A vote names a version only if no other is viable in an earlier round | [`Tally::add_own_ballot`] |
 //! | What a certificate is | [`Tally::find_certificate`] |
 //! | Only certified bytes are sent, and only before the deadline | [`CertifiedTransaction`] |
+//! | When a claim on a cap is granted, and when a reservation is superseded | [`GrantTally`] |
 //! | When an intent can never land | [`Tally::has_refusal_proof`] |
 //! | When a refusal is final, and its value | [`MemberStates::find_step`], [`RefusalState::accept_proposal`] |
 //! | When an absent outcome proves nothing | [`StoreCoverage::is_outside_retention`] |
@@ -23,6 +24,7 @@ mod answer;
 mod documents;
 mod epoch;
 mod fee_payers;
+mod grant;
 mod incarnation;
 mod ledger_identity;
 mod quorums;
@@ -39,6 +41,7 @@ pub use epoch::{
     Endorsers, Epoch, EpochKnowledge, EpochNumber, EpochRecord, compute_max_pin_slot, compute_superseded_expiry_slot,
 };
 pub use fee_payers::{FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTable};
+pub use grant::{ClaimNumber, GrantTally};
 pub use incarnation::{Incarnation, Incarnations};
 pub use ledger_identity::{ExpectedLedger, GenesisHash, LedgerMismatch};
 pub use quorums::Quorums;

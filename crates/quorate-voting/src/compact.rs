@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashMap;
+use quorate_rules::ClaimNumber;
 use quorate_types::{ExecutorIndex, ExecutorSet, KeyPrefix};
 use quorate_wire::{LandingReport, VoteCheck};
 use smallvec::SmallVec;
@@ -15,7 +16,7 @@ const MAX_EARLY_MESSAGE_COUNT: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CompactContent {
-    Vote { round: u8, follows_skips: bool, excluded: ExecutorSet },
+    Vote { round: u8, follows_skips: bool, excluded: ExecutorSet, claim: Option<ClaimNumber> },
     Outcome(LandingReport),
 }
 
@@ -95,7 +96,8 @@ mod tests {
             expiry_slot: 1,
             fingerprint: Default::default(),
         };
-        let content = CompactContent::Vote { round: 0, follows_skips: false, excluded: ExecutorSet::EMPTY };
+        let content =
+            CompactContent::Vote { round: 0, follows_skips: false, excluded: ExecutorSet::EMPTY, claim: None };
         let vote = CompactMessage { sender: 2, check: VoteCheck::new(&version), content, received_us: 0 };
         let (mut messages, mut overdue) = (EarlyMessages::default(), Vec::new());
         [1, 2].into_iter().for_each(|prefix| messages.insert(KeyPrefix(prefix), vote));

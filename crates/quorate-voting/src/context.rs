@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use quorate_rules::{IntentKind, LogSequence, StoreCoverage, ViewId};
-use quorate_spending::SpendingMeter;
+use quorate_spending::Settlements;
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, View};
 
 use crate::build_queue::BuildQueue;
 use crate::confirmed::ConfirmedOutcomes;
-use crate::missed_charges::MissedCharges;
 use crate::retry_budget::{RetryBudget, Urgency};
 use crate::table::IntentIndex;
 use crate::timer::{Timer, Timers};
@@ -54,9 +53,7 @@ pub(super) struct SharedState {
     mismatch_until_us: [u64; MAX_EXECUTOR_COUNT],
     /// The same from full records alone. A compact vote may belong to another intent with the same key prefix.
     proven_mismatch_until_us: [u64; MAX_EXECUTOR_COUNT],
-    /// Until this time no vote precedes the sequencer's, because concurrent intents have contended for a cap.
-    pub cap_contended_until_us: u64,
-    pub missed_charges: MissedCharges,
+    pub settlements: Settlements,
     pub ledger_link: LedgerLink,
     pub log_epoch: u64,
     /// The number of unfinished intents whose newest log record is from an even and from an odd epoch.
@@ -94,8 +91,7 @@ impl SharedState {
             retries: RetryBudget::default(),
             mismatch_until_us: Default::default(),
             proven_mismatch_until_us: Default::default(),
-            cap_contended_until_us: 0,
-            missed_charges: MissedCharges::default(),
+            settlements: Settlements::default(),
             ledger_link: LedgerLink::default(),
             log_epoch: 0,
             epoch_intent_counts: [0; 2],
@@ -300,12 +296,6 @@ impl Context<'_> {
         self.effects.log_records.push(record);
         self.shared.sync_waiters.push_back((sequence, self.index));
         sequence
-    }
-
-    /// Returns the meter for a change that the log must get.
-    pub fn open_spending(&mut self) -> &SpendingMeter {
-        self.effects.has_charges = true;
-        self.queries.get_spending()
     }
 
     /// Sends a message that helps the intent to land if it is open, and else only to get its outcome.

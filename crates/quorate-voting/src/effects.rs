@@ -23,8 +23,6 @@ pub struct Effects {
     pub log_records: Vec<LogRecord>,
     /// The sequence of `log_records`. The worker increments it when it takes them.
     pub log_sequence: LogSequence,
-    /// The spending meter has queued records, which the log must get before `log_records`.
-    pub has_charges: bool,
     pub messages: Vec<(ExecutorSet, Message, Delivery)>,
     /// Each goes to the ledger once, unless its last send time has passed by the time of the send.
     pub transactions: Vec<CertifiedTransaction>,
@@ -40,7 +38,6 @@ impl Effects {
         Self {
             log_records: Vec::new(),
             log_sequence: 1,
-            has_charges: false,
             messages: Vec::new(),
             transactions: Vec::new(),
             events: Vec::new(),

@@ -63,7 +63,6 @@ impl Finished {
         if refusal.is_none() && landed.is_none() && voting.has_built_landed_request() {
             context.report_event(Event::Outvoted);
         }
-        candidates.count_spending(context, &outcome);
         let own_version = landed.into_iter().chain(candidates.as_slice()).find_map(Candidate::get_version);
         let first_vote = voting.get_tally().get_vote(context.shared.cluster.get_own_index(), 0);
         let mut finished = Self {

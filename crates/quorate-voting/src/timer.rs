@@ -10,11 +10,9 @@ pub(super) enum Timer {
     NextRound,
     /// A vote of the preferred set is overdue.
     PreferredVote,
-    /// The sequencer's vote is overdue.
-    SequencerVote,
-    /// This executor stops waiting for the sequencer.
-    Sequencer,
-    /// An executor that waits for the whole preferred set or for the sequencer reads the failure detector again.
+    /// This executor's turn to issue a claim has come, or a grant is overdue.
+    Claim,
+    /// An executor that waits for the whole preferred set reads the failure detector again.
     Suspicion,
     /// The first votes, which show the spare executor whether it is excluded, are overdue.
     FirstVotes,

@@ -6,7 +6,7 @@ use quorate_types::{IntentKey, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatchUpReply, CatchUpRequest, Counters, PROTOCOL_VERSION, RequestSummary, StorePosition, UnfinishedIntent,
+    CatchUpReply, CatchUpRequest, PROTOCOL_VERSION, RequestSummary, SpendingCopy, StorePosition, UnfinishedIntent,
     decode_value, encode_value,
 };
 
@@ -16,16 +16,14 @@ const MAX_FRAME_BYTES: usize = 64 << 20;
 /// The requester sends `Request`. In a recovery the peer sends pages, `Outcomes`, `Unfinished`, `Spending` and `Reply`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpFrame {
-    /// The keys are those of the reservations in a recovering requester's log.
-    Request(Box<CatchUpRequest>, Vec<IntentKey>),
+    Request(Box<CatchUpRequest>),
     Outcomes(Vec<Outcome>),
     Unfinished(Vec<UnfinishedIntent>),
     Reply(Box<CatchUpReply>),
     /// Some of the peer's refusals, or the keys whose `Outcomes` the requester needs.
     Keys(Vec<IntentKey>),
-    /// Some of the counters, and their `period_s`. They precede the `Reply` of a recovery, and count only landings that
-    /// the `Outcomes` hold.
-    Spending(Counters, u64),
+    /// It follows `Unfinished`, and precedes the `Reply` of a recovery.
+    Spending(SpendingCopy),
     /// Instead of `Request`: the key hashes of the sender's damaged records. The peer sends `Outcomes`, then the reply.
     RepairRequest(Vec<u64>),
     /// The peer has sent every outcome with one of `complete_hashes`, and has no unfinished intent with one. A peer whose
@@ -127,7 +125,7 @@ mod tests {
             has_record: true,
             close: None,
             refusal: None,
-            reserved_s: None,
+            reservations: Vec::new(),
             terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::SlotBound(1), deadline_ms: 300 },
             max_expiry_slot: 9,
             requests: Vec::new(),

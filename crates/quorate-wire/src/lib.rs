@@ -50,7 +50,10 @@ pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, Requ
 pub use packet::PacketCodec;
 pub use persistent_state::{Checkpoint, InheritedDamage, MAX_START_COUNT, PersistentState, StorePosition};
 use serde::Serialize;
-pub use spending::{Counter, Counters, SpendingReport};
+pub use spending::{
+    AccountId, AccountPage, Claim, ClaimedRange, LandedSum, PackedRanges, Reservation, SpendingCopy, SpendingRecord,
+    SpendingReport, SpentUnits, SumPosition,
+};
 pub use stop_history::{StopHistory, StopId};
 pub use summary::{RequestSummary, SignatureHead};
 pub use unfinished::UnfinishedIntent;

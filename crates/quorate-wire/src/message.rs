@@ -1,12 +1,13 @@
 //! Messages between the shards of different executors.
 
 use quorate_rules::{
-    Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest, Version, ViewId,
+    ClaimNumber, Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest,
+    Version, ViewId,
 };
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, RequestHash, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, RequestSummary, check_range};
+use crate::{Claim, DecodeError, check_range};
 
 /// A hash of everything that a compact message leaves out. The receiver recomputes it from its own build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,8 +76,15 @@ pub enum Message {
     /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement of the outcome.
     Request { request: Request, is_ingress: bool },
     /// The sender's vote in `round`. The receiver counts it once it knows a version that matches `check`, and the
-    /// sender's earlier ballots. With `follows_skips` those are all skips.
-    CompactVote { prefix: KeyPrefix, check: VoteCheck, round: u8, follows_skips: bool, excluded: ExecutorSet },
+    /// sender's earlier ballots. With `follows_skips` those are all skips. The sender has synced a reservation of `claim`.
+    CompactVote {
+        prefix: KeyPrefix,
+        check: VoteCheck,
+        round: u8,
+        follows_skips: bool,
+        excluded: ExecutorSet,
+        claim: Option<ClaimNumber>,
+    },
     /// A receiver whose build matches `check` has the outcome. Any other waits for the signature in the block.
     CompactOutcome { prefix: KeyPrefix, check: VoteCheck, report: LandingReport },
     /// The sender has synced the intent's outcome.
@@ -110,8 +118,12 @@ pub enum Message {
     AcknowledgementRequest { key: IntentKey },
     /// The sender has sent the first copy of the certified bytes to the ledger.
     SendNotice { prefix: KeyPrefix },
-    /// The sender has sent the bytes of `request`, whose charge the receiver has not voted for.
-    ChargeNotice { terms: IntentTerms, request: Box<RequestSummary> },
+    /// Proposes the units for the charge of the version `check`. Without `is_issuer` the sender only passes it on.
+    Claim { terms: IntentTerms, check: VoteCheck, claim: Box<Claim>, is_issuer: bool },
+    /// The sender issues no claim in its turn. With `is_scarce`, the central executor should.
+    NoClaim { terms: IntentTerms, is_scarce: bool },
+    /// The synced reservations of the sender, or with `author` those that it forwards.
+    Reservations { key: IntentKey, author: Option<(ExecutorIndex, Incarnation)>, claims: Vec<(VoteCheck, ClaimNumber)> },
 }
 
 impl Message {
@@ -123,8 +135,10 @@ impl Message {
             Self::Record { terms, .. }
             | Self::Close { terms, .. }
             | Self::Proposal { terms, .. }
-            | Self::ChargeNotice { terms, .. } => terms.key.to_prefix(),
+            | Self::Claim { terms, .. }
+            | Self::NoClaim { terms, .. } => terms.key.to_prefix(),
             Self::AcknowledgementRequest { key }
+            | Self::Reservations { key, .. }
             | Self::Query { key, .. }
             | Self::NoRecord { key, .. }
             | Self::Abstention { key, .. } => key.to_prefix(),
@@ -142,6 +156,10 @@ impl Message {
             Self::Record { author, record, .. } => {
                 check_range("author", author.map_or(0, |(index, _)| index), executor_count - 1)?;
                 check_range("round_count", record.ballots.len(), MAX_ROUND_COUNT)
+            }
+            Self::Claim { claim, .. } => claim.validate(),
+            Self::Reservations { author, .. } => {
+                check_range("author", author.map_or(0, |(index, _)| index), executor_count - 1)
             }
             _ => Ok(()),
         }

@@ -5,7 +5,7 @@
 //! | `0x40` to `0x4f` | a request, as `request.rs` describes |
 //! | `0x7d` | dictionary entries: the window's start and the first index (varints), a count byte, the addresses |
 //! | `0x7e` | the first entry of the receiver's dictionary that the sender lacks (varint) |
-//! | `0x80` and the excluded set | a compact vote in round 0: its prefix and its check |
+//! | `0x80` and the excluded set | a compact vote in round 0 without a claim: its prefix and its check |
 //! | any other | a [`Frame`] in its general encoding |
 
 use quorate_rules::Incarnations;
@@ -107,7 +107,7 @@ impl PacketCodec {
         }
         self.frame_bytes.clear();
         match frame {
-            Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded, .. }) => {
+            Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded, claim: None, .. }) => {
                 encode_value(&(VOTE_TAG | excluded.0, prefix, check), &mut self.frame_bytes);
             }
             _ => frame.encode(&mut self.frame_bytes),
@@ -201,6 +201,7 @@ impl PacketCodec {
                         round: 0,
                         follows_skips: false,
                         excluded,
+                        claim: None,
                     }));
                 }
                 REQUEST_TAG..=LAST_REQUEST_TAG => {

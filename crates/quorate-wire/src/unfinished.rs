@@ -4,7 +4,7 @@ use quorate_rules::{Close, RefusalState};
 use quorate_types::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::{IntentTerms, RequestSummary};
+use crate::{IntentTerms, RequestSummary, Reservation};
 
 /// What recovery needs to close an intent that has no outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,5 @@ pub struct UnfinishedIntent {
     pub close: Option<Close>,
     /// It is present if the intent is closed there.
     pub refusal: Option<Box<RefusalState>>,
-    /// The Unix time at which a peer has reserved the charges of `requests`, if it knows that.
-    pub reserved_s: Option<u64>,
+    pub reservations: Vec<Reservation>,
 }

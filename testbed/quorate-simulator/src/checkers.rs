@@ -6,7 +6,8 @@ use quorate_rules::RefusalValue;
 use quorate_types::{Answer, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
 use quorate_voting::Event;
 
-use crate::bookkeeping::{check_cap_is_kept, check_cap_is_refunded, check_outcome_details};
+use crate::bookkeeping::check_outcome_details;
+use crate::caps::check_cap;
 use crate::history::{EPOCH_US, GivenAnswer, IntentHistory, StopEvent};
 use crate::{History, MS};
 
@@ -27,7 +28,7 @@ pub enum Guarantee {
     AgreedRefusal,
     /// An outcome has the token and the action of the request that landed, and `conflict` follows from the action.
     TrueDetails,
-    /// No executor votes beyond a cap, or counts what was not spent.
+    /// No more than a cap lands in a period, the status shows the exact sum, and the remainder can land.
     SpendingCaps,
     /// A final answer is on a quorum of disks, and no executor later denies the intent.
     DurableAnswers,
@@ -83,7 +84,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
             Some(Violation { guarantee, description: format!("key={key}: {}", checker(history, key, intent).err()?) })
         })
     };
-    let cap_error = check_cap_is_kept(history).and_then(|()| check_cap_is_refunded(history)).err();
+    let cap_error = check_cap(history).err();
     let cap_violation = cap_error.map(|description| Violation { guarantee: Guarantee::SpendingCaps, description });
     CHECKERS.iter().filter_map(find_violation).chain(cap_violation).collect()
 }

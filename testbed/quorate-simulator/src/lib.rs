@@ -5,6 +5,7 @@
 //! [`History`], and each function in [`checkers`] tests one guarantee against it. `docs/verification.md` has the usage.
 
 mod bookkeeping;
+mod caps;
 pub mod checkers;
 mod client;
 mod costs;
@@ -22,6 +23,7 @@ pub mod study;
 mod transaction;
 mod world;
 
+pub use caps::CapSettings;
 pub use client::{CallId, Hedging, Pin, Trigger};
 pub use costs::Costs;
 pub use epoch_records::RECORD_IDENTITY;
@@ -29,7 +31,7 @@ pub use fault::{Fault, FaultKind, RollbackScope};
 pub use history::{History, IntentHistory, StopEvent};
 pub use ledger::{ChainSettings, LandedRecord, Reception};
 pub use scenario::{RunReport, Scenario, Step, run_seed};
-pub use settings::{CapSettings, Settings, create_topology};
+pub use settings::{Settings, create_topology};
 pub use transaction::ActionKind;
 pub use world::{FaultId, World};
 

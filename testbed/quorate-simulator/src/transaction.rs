@@ -5,12 +5,17 @@ use std::num::NonZeroU8;
 use bytes::{BufMut, Bytes};
 use quorate_rules::FeePayerAddress;
 use quorate_types::{
-    ActionHash, BuildError, BuiltTransaction, Digest, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request,
-    Resource, Signature, Slot,
+    ActionHash, BuildError, BuiltTransaction, Charge, Digest, FeePayerId, Fingerprint, IntentKey, RefusalReason,
+    Request, Signature, Slot,
 };
+
+use crate::CapSettings;
+use crate::ledger::Ledger;
 
 /// Every executor has the first, and the second while [`FaultKind::SecondFeePayer`](crate::FaultKind) is in force.
 pub const FEE_PAYERS: [FeePayerAddress; 2] = [[1; 32], [2; 32]];
+
+pub(crate) const FEE_LAMPORTS: u64 = 5_000;
 
 const ADDRESS_BYTES: usize = 32;
 /// A body has a count, an address and the action's number. A compute-unit price may follow.
@@ -48,7 +53,7 @@ pub(crate) fn compute_action_hash(body: &[u8]) -> Option<ActionHash> {
 
 /// # Panics
 /// If the body's address is not that of its action, which means that a dictionary reference was expanded wrongly.
-fn read_action_number(request: &Request) -> u8 {
+pub(crate) fn read_action_number(request: &Request) -> u8 {
     let action_number = request.body[1 + ADDRESS_BYTES];
     assert_eq!(request.body[1..=ADDRESS_BYTES], [action_number; ADDRESS_BYTES], "wrong address: key={}", request.key);
     action_number
@@ -60,7 +65,8 @@ pub(crate) struct BuildInputs {
     pub lifetime_slots: u64,
     /// How many of [`FEE_PAYERS`] are configured.
     pub fee_payer_count: usize,
-    pub has_cap: bool,
+    /// The cap, and an empty ledger for the blocks' timestamps.
+    pub cap: Option<(CapSettings, Ledger)>,
     pub newest_slot: Option<Slot>,
     /// The slots whose prices arrived wrong.
     pub corrupt_slots: Vec<Slot>,
@@ -98,14 +104,14 @@ impl BuildInputs {
             expiry_slot: request.pinned_slot + self.lifetime_slots,
             fingerprint: Fingerprint([0, 0, is_price_wrong.into(), 0, 0, 0, self.build_defect.into(), 0]),
             fee_payer: FeePayerId::from_address(&transaction.get_fee_payer()),
-            fee_lamports: 5_000,
-            charge: Vec::from_iter(self.has_cap.then(|| (Resource::Transfer, transaction.get_transfer_amount()))),
+            fee_lamports: FEE_LAMPORTS,
+            charge: self.cap.as_ref().map_or_else(Charge::default, |(cap, ledger)| cap.compute_charge(request, ledger)),
         })
     }
 }
 
 /// Returns 1 to 3. The versions of an intent differ in it.
-fn compute_transfer_amount(pinned_slot: Slot, action_number: u8) -> u64 {
+pub(crate) fn compute_transfer_amount(pinned_slot: Slot, action_number: u8) -> u64 {
     1 + (pinned_slot + u64::from(action_number)) % 3
 }
 

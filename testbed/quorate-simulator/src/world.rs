@@ -1,7 +1,6 @@
 //! The event loop, and the controls through which a scenario or a test drives it.
 
 use quorate_membership::MembershipTracker;
-use quorate_spending::CapUsage;
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome};
 use quorate_wire::NodeState;
 use rand::Rng;
@@ -94,12 +93,6 @@ impl World {
         self.find_process(index).map(Process::get_state)
     }
 
-    /// Returns each running executor's count against [`Settings::cap`].
-    pub fn list_cap_usage(&self) -> Vec<CapUsage> {
-        let all = self.environment.settings.topology.get_all_executors();
-        all.iter().filter_map(|index| self.find_process(index)?.find_cap_usage()).collect()
-    }
-
     /// Returns the executors that have completed recovery.
     pub fn find_active_executors(&self) -> ExecutorSet {
         let all = self.environment.settings.topology.get_all_executors();
@@ -124,6 +117,10 @@ impl World {
         for target in targets.iter() {
             self.environment.schedule_event(0, Event::Machine(target, Input::ForceRecovery));
         }
+    }
+
+    pub(crate) fn has_had_clone(&self, index: ExecutorIndex) -> bool {
+        self.machines[MAX_EXECUTOR_COUNT + index].start_count > 0
     }
 
     pub fn is_clone_active(&self, index: ExecutorIndex) -> bool {
@@ -195,6 +192,7 @@ impl World {
                 Event::Record(bytes) => self.environment.deliver_record(bytes),
                 Event::Client(event) => self.clients.handle_event(&mut self.environment, event),
                 Event::SlotEnd => {
+                    self.check_blocked_units();
                     for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
                         process.send_newest_slot(&mut self.environment);
                     }
@@ -280,6 +278,7 @@ impl World {
 
     /// Applies `fault`. A target keeps its data if the loss would leave fewer than a quorum of disks, or an outcome without a copy.
     pub fn apply_fault(&mut self, mut fault: Fault) -> FaultId {
+        self.environment.history.has_had_fault = true;
         self.environment.print_trace("world", format_args!("apply {fault:?}"));
         if let FaultKind::Clone { .. } = fault.kind {
             let has_clone = |target: ExecutorIndex| self.environment.conditions[target].clone_peers.is_some();

@@ -66,7 +66,8 @@ impl ClusterDirectory {
             files.push(own_file);
         }
         let new_tokens = update_tokens(&mut content.tokens, &file.tokens)?;
-        content.limits = file.limits;
+        let previous_limits = std::mem::replace(&mut content.limits, file.limits);
+        content.limits.inherit_period(&previous_limits, std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
         content.validate()?;
         let document = self.get_document();
         let (changes, increases) = (document.list_changes(&content), document.list_increases(&content));

@@ -79,6 +79,7 @@ impl Tasks {
             })
         });
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
+        tasks.spawn("spending-sums", Placement::Any, |tasks| block_on(tasks.node.run_spending_sums()));
         tasks.spawn("disk-space", Placement::Any, |tasks| {
             let disk = &tasks.node.get_driver().disk;
             watch_disk_space(

@@ -9,10 +9,9 @@ use std::sync::atomic::Ordering;
 
 use quorate_recovery::CatchUpStream;
 use quorate_types::{ExecutorIndex, IntentKey, Outcome};
-use quorate_wire::{CatchUpFrame, CatchUpReply, CatchUpRequest, CatchUpScope, StorePosition};
+use quorate_wire::{CatchUpFrame, CatchUpReply, CatchUpRequest, CatchUpScope, Phase, StorePosition};
 
 use super::details::DetailSources;
-use crate::logged_requests::PeerSpending;
 use crate::{Driver, Node, RouterInput, ShardInput};
 
 /// A list of keys runs at most this far ahead of the bulk, so that its outcomes are still in memory when it is checked.
@@ -59,8 +58,7 @@ impl<D: Driver> Node<D> {
         }
         let result = async {
             let mut stream = stream?;
-            let reserved_keys = self.list_reserved_keys(CatchUpFrame::MAX_KEY_COUNT);
-            stream.send_frame(CatchUpFrame::Request(Box::new(request), reserved_keys)).await?;
+            stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
             let result = match request.scope {
                 CatchUpScope::Refusals | CatchUpScope::Join => self.copy_missing_outcomes(peer, &mut stream).await?,
                 _ => (copy.receive_state(&mut stream).await?, copy.counts),
@@ -86,8 +84,9 @@ impl<D: Driver> Node<D> {
         *self.is_import_allowed.write().await = false;
         self.driver.sync_store().await;
         self.record_refusal();
-        self.recover_spending().await;
+        *self.logged_requests.lock() = Default::default();
         self.query_shards(ShardInput::Activate).await;
+        self.spending.lock_accounts().activate();
         self.is_ready.store(true, Ordering::Release);
     }
 }
@@ -107,7 +106,7 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
 
     /// Returns the reply once this store has every outcome that the peer had before it.
     async fn receive_state(&mut self, stream: &mut impl CatchUpStream) -> io::Result<CatchUpReply> {
-        let mut peer_spending = PeerSpending::default();
+        let mut spending = None;
         loop {
             let start_us = self.node.driver.get_monotonic_us();
             match stream.receive_frame().await? {
@@ -130,21 +129,19 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
                     let _import_guard = self.allow_import().await?;
                     self.node.query_router(|reply| RouterInput::InheritDamage(hashes, reply)).await;
                 }
-                CatchUpFrame::Unfinished(mut intents) => {
+                CatchUpFrame::Unfinished(intents) => {
                     let _import_guard = self.allow_import().await?;
-                    peer_spending.take_charges(&mut intents);
                     self.node.restore_intents(&intents);
                     self.node.query_shards(ShardInput::Flush).await;
                     self.counts.unfinished_count += intents.len();
                 }
                 CatchUpFrame::Outcomes(outcomes) => self.import_outcomes(outcomes).await?,
-                CatchUpFrame::Spending(counters, period_s) => {
-                    peer_spending.counters.extend(self.node.spending.filter_peer_counters(counters, period_s));
-                }
+                CatchUpFrame::Spending(copy) => spending = Some(copy),
                 CatchUpFrame::Reply(reply) => {
                     self.fetch_unknown_outcomes(stream).await?;
                     let _import_guard = self.allow_import().await?;
-                    self.node.logged_requests.lock().peers.push(peer_spending);
+                    let spending = spending.ok_or_else(|| io::Error::other("the reply lacks the spending state"))?;
+                    self.node.import_spending_state(self.peer, reply.phase == Phase::Active, spending);
                     self.node.driver.sync_store().await;
                     return Ok(*reply);
                 }

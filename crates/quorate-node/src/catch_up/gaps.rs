@@ -71,7 +71,7 @@ impl<D: Driver> Node<D> {
         request: CatchUpRequest,
     ) -> io::Result<CatchUpReply> {
         let mut stream = connect(peer).await?;
-        stream.send_frame(CatchUpFrame::Request(Box::new(request), Vec::new())).await?;
+        stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
         Ok(self.copy_missing_outcomes(peer, &mut stream).await?.0)
     }
 }

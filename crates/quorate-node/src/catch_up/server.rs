@@ -19,8 +19,8 @@ fn create_source_error() -> io::Error {
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened. After [`io::ErrorKind::ResourceBusy`] the driver ends the process.
     pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let (request, reserved_keys) = match stream.receive_frame().await? {
-            CatchUpFrame::Request(request, reserved_keys) => (request, reserved_keys),
+        let request = match stream.receive_frame().await? {
+            CatchUpFrame::Request(request) => request,
             CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(stream, hashes).await,
             CatchUpFrame::DetailRequest(keys) => return self.serve_details(stream, keys).await,
             CatchUpFrame::DigestRequest { start_slot, end_slot } => {
@@ -49,17 +49,13 @@ impl<D: Driver> Node<D> {
         // The long part goes first, so that the state below is recent when it arrives.
         self.send_pages(stream, &request, &mut position).await?;
         let reply = self.create_reply().await?;
-        let (counters, period_s) = (self.spending.get_counters(), self.spending.get_period_s());
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.query_shards(ShardInput::ListUnfinished).await.concat();
         self.send_pages(stream, &request, &mut position).await?;
-        self.send_overlooked_outcomes(stream, &request, &reserved_keys).await?;
         for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
         }
-        for chunk in quorate_spending::split_counters(&counters) {
-            stream.send_frame(CatchUpFrame::Spending(chunk, period_s)).await?;
-        }
+        stream.send_frame(CatchUpFrame::Spending(self.export_spending_state())).await?;
         stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await?;
         // From here on the requester ends the stream as soon as it needs nothing more.
         if request.scope == CatchUpScope::Outcomes {
@@ -115,25 +111,6 @@ impl<D: Driver> Node<D> {
         while self.is_ready() && self.get_view().inactive.contains(peer) && self.driver.get_monotonic_us() < end_us {
             self.driver.sleep(FOLLOW_INTERVAL_US).await;
             self.send_pages(stream, request, &mut position).await?;
-        }
-        Ok(())
-    }
-
-    /// Sends the outcomes of `keys` that the pages omit because the requester has followed their blocks. It would otherwise
-    /// count such a landing twice: with this executor's counters, and when it learns the outcome.
-    async fn send_overlooked_outcomes(
-        &self,
-        stream: &mut impl CatchUpStream,
-        request: &CatchUpRequest,
-        keys: &[IntentKey],
-    ) -> io::Result<()> {
-        for chunk in keys.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
-            let mut outcomes = Vec::new();
-            for &key in chunk {
-                let stored = self.driver.read_outcome(key).await.map_err(io::Error::other)?;
-                outcomes.extend(stored.filter(|outcome| !request.needs_outcome(outcome)));
-            }
-            stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
         }
         Ok(())
     }

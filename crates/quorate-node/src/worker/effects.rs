@@ -61,9 +61,7 @@ impl<D: Driver> ShardWorker<D> {
 
     /// The intent of an outcome stays in memory until its record is synced, so no step has missed it in the store.
     fn append_log_records(&mut self) {
-        if std::mem::take(&mut self.shard.effects.has_charges) {
-            self.node.append_charges();
-        }
+        self.shard.apply_settlements();
         let (driver, Effects { log_records, log_sequence, .. }) = (&self.node.driver, &mut self.shard.effects);
         if log_records.is_empty() {
             return;

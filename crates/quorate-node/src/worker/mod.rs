@@ -244,7 +244,6 @@ impl<D: Driver> ShardWorker<D> {
             ShardInput::NewSlot => self.shard.handle_new_slot(),
             ShardInput::Landings { block, landings } => self.shard.handle_landings(block, &landings),
             ShardInput::Block(block) => self.shard.handle_block(block),
-            ShardInput::ReturnedPeers(returned) => self.shard.repeat_charge_notices(&returned),
             ShardInput::Restore(unfinished) => self.shard.restore_intent(&unfinished),
             ShardInput::Flush(reply) => self.reply_to_task(reply, |_| ()),
             ShardInput::StartLogEpoch(reply) => self.reply_to_task(reply, Shard::start_log_epoch),
@@ -285,9 +284,10 @@ impl<D: Driver> ShardWorker<D> {
         let (key, factor) = match message {
             Message::Request { request, .. } => (request.key, 2),
             Message::Close { terms, query: Some(_), .. } | Message::Proposal { terms, .. } => (terms.key, 3),
-            Message::Close { terms, .. } | Message::Record { terms, .. } | Message::ChargeNotice { terms, .. } => {
-                (terms.key, 2)
-            }
+            Message::Close { terms, .. }
+            | Message::Record { terms, .. }
+            | Message::Claim { terms, .. }
+            | Message::NoClaim { terms, .. } => (terms.key, 2),
             _ => return true,
         };
         self.count_live_intents() <= factor * self.node.get_max_unfinished_count_per_shard()

@@ -8,9 +8,11 @@ mod settings;
 mod token_batch;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use quorate_types::{Budget, Cap, Charge, PeriodCaps, RefusalReason, Resource, TokenId};
+use quorate_types::{Budget, Cap, CapId, Charge, PeriodCaps, PeriodSchedule, RefusalReason, Resource, TokenId};
 pub use settings::{DataPrefix, InstructionPrefixes, Limits, MintLimits, TokenLimits};
+use smallvec::SmallVec;
 use solana_address::Address;
 use solana_instruction::Instruction;
 
@@ -29,14 +31,15 @@ const UNLIMITED_LAMPORTS: u64 = i64::MAX as u64;
 pub(crate) struct Policy {
     /// The cluster's limits, with the token's own values in place.
     limits: Limits,
-    /// Whether any token or the cluster has a cap. Every transaction then has a charge, so that a cap can be moved.
-    has_caps: bool,
+    /// The caps of the cluster and of the token.
+    caps: BTreeMap<Resource, SmallVec<[CapId; 2]>>,
 }
 
 /// What a transaction spends if it lands.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Spending {
     pub fee_lamports: u64,
+    /// Its period is not set yet.
     pub charge: Charge,
 }
 
@@ -60,24 +63,44 @@ impl PolicyTable {
         if limits.period_s == 0 {
             return Err(SettingsError("limits.period_s is 0; expected at least 1".into()));
         }
-        let tokens = std::mem::take(&mut limits.tokens);
-        let mut caps = list_caps(None, &limits);
-        for (name, own) in &tokens {
-            caps.extend(list_caps(Some(name), &own.apply_to(&Limits::default())));
-        }
-        let has_caps = !caps.is_empty();
+        let (caps, tokens) = (list_all_caps(&limits), std::mem::take(&mut limits.tokens));
+        let create_policy = |token: Option<TokenId>, limits: Limits| {
+            let mut ids = BTreeMap::<_, SmallVec<_>>::new();
+            for Cap { budget, .. } in caps.iter().filter(|cap| [None, token].contains(&cap.budget.token)) {
+                ids.entry(budget.resource).or_default().push(budget.to_cap_id());
+            }
+            Policy { limits, caps: ids }
+        };
         let token_policies = tokens
-            .into_iter()
-            .map(|(name, own)| (TokenId::from_name(&name), Policy { limits: own.apply_to(&limits), has_caps }))
+            .iter()
+            .map(|(name, own)| (TokenId::from_name(name), own.apply_to(&limits)))
+            .map(|(token, limits)| (token, create_policy(Some(token), limits)))
             .collect();
-        let period_caps = PeriodCaps { period_s: limits.period_s, caps };
-        Ok(Self { default_policy: Policy { limits, has_caps }, token_policies, period_caps })
+        let schedule = PeriodSchedule { period_s: limits.period_s, change: limits.period_change };
+        let default_policy = create_policy(None, limits);
+        Ok(Self { default_policy, token_policies, period_caps: PeriodCaps { schedule, caps } })
+    }
+
+    /// Sets the period of `charge` by the possible times of the pinned block. Returns false if they are in several.
+    pub fn date_charge(&self, charge: &mut Charge, times_ms: RangeInclusive<u64>) -> bool {
+        if charge.is_empty() {
+            return true;
+        }
+        let period = self.period_caps.schedule.find_period(times_ms.start() / 1000);
+        charge.period_start_s = period.start;
+        period.contains(&(times_ms.end() / 1000))
     }
 
     pub fn get_policy(&self, token: Option<TokenId>) -> &Policy {
         let entry = self.token_policies.iter().find(|(id, _)| Some(*id) == token);
         entry.map_or(&self.default_policy, |(_, policy)| policy)
     }
+}
+
+fn list_all_caps(limits: &Limits) -> Vec<Cap> {
+    let token_caps =
+        limits.tokens.iter().flat_map(|(name, own)| list_caps(Some(name), &own.apply_to(&Limits::default())));
+    list_caps(None, limits).into_iter().chain(token_caps).collect()
 }
 
 /// Returns the caps that the table of `token_name`, or else of the cluster, sets.
@@ -207,10 +230,11 @@ impl Policy {
             );
             return Err(ValidationError::new(RefusalReason::FeeLimitExceeded, message));
         }
-        let mut charge = Charge::new();
-        if self.has_caps {
-            charge.extend([(Resource::Fee, fee_lamports), (Resource::Transfer, transfer_lamports as u64)]);
-            charge.extend(mint_amounts.iter().map(|(mint, &amount)| (Resource::Mint(mint.to_bytes()), amount)));
+        let amounts = [(Resource::Fee, fee_lamports), (Resource::Transfer, transfer_lamports as u64)].into_iter();
+        let mint_amounts = mint_amounts.iter().map(|(mint, &amount)| (Resource::Mint(mint.to_bytes()), amount));
+        let mut charge = Charge::default();
+        for (resource, amount) in amounts.chain(mint_amounts).filter(|&(_, amount)| amount > 0) {
+            charge.amounts.extend(self.caps.get(&resource).into_iter().flatten().map(|&cap| (cap, amount)));
         }
         Ok(Spending { fee_lamports, charge })
     }
@@ -226,8 +250,7 @@ impl Policy {
         Ok(())
     }
 
-    /// Adds `tokens` to the `sums` of each mint, unless that could exceed a limit. With caps, a mint without limits is
-    /// counted too, because it may get a cap within the period.
+    /// Adds `tokens` to the `sums` of each mint, unless that could exceed a limit.
     fn add_token_amount(&self, tokens: TokenAmount, sums: &mut BTreeMap<Address, u64>) -> Result<(), String> {
         let mints = &self.limits.mints;
         match tokens {
@@ -237,16 +260,16 @@ impl Policy {
             TokenAmount::Unstated(mint) if mints.contains_key(&mint) => {
                 Err(format!("cannot be checked against limits.mint.{mint}: it does not state its amount"))
             }
-            TokenAmount::Stated(mint, amount) if self.has_caps || mints.contains_key(&mint) => {
-                let sum = sums.entry(mint).or_default();
+            TokenAmount::Stated(mint, amount) if mints.contains_key(&mint) => {
+                let (sum, max_amount) = (sums.entry(mint).or_default(), mints[&mint].max_amount.unwrap_or(u64::MAX));
                 let new_sum = u128::from(*sum) + u128::from(amount);
                 *sum = sum.saturating_add(amount);
-                match mints.get(&mint).map(|limits| limits.max_amount.unwrap_or(u64::MAX)) {
-                    Some(max_amount) if new_sum > u128::from(max_amount) => {
-                        Err(format!("brings the amounts of the mint {mint} to {new_sum}; max_amount is {max_amount}"))
-                    }
-                    _ => Ok(()),
+                if new_sum > u128::from(max_amount) {
+                    return Err(format!(
+                        "brings the amounts of the mint {mint} to {new_sum}; max_amount is {max_amount}"
+                    ));
                 }
+                Ok(())
             }
             _ => Ok(()),
         }

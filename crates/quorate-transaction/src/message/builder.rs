@@ -194,8 +194,11 @@ impl MessageBuilder {
         let (mut compiler, budget) =
             self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
         compiler.keep_static(body.pins.tip_prefixes);
-        let spending =
+        let mut spending =
             self.check_limits(&resolved, &plan.instructions, (&budget, compiler.count_signers()), state.get_rent())?;
+        if !self.policies.date_charge(&mut spending.charge, state.get_time_range_ms()) {
+            return Err(BuildError::SlotUnavailable.into());
+        }
         let compiled = if body.pins.table_lengths.is_empty() {
             let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
             let tables: Result<SmallVec<[_; 2]>, _> = tables.collect();

@@ -1,8 +1,8 @@
 //! The caps that the limits set, and the charge of a transaction. `quorate-spending` applies the caps.
 
 use quorate_transaction::programs::{TOKEN_PROGRAM, build_transfer_instruction};
-use quorate_transaction::{AccountMeta, Address, Instruction, Limits, TransactionOptions};
-use quorate_types::{Budget, BuiltTransaction, Resource, TokenId};
+use quorate_transaction::{AccountMeta, Address, Instruction, Limits, SlotWindow, Snapshot, TransactionOptions};
+use quorate_types::{Budget, BuiltTransaction, Charge, Request, Resource, TokenId};
 
 use crate::fixture::*;
 
@@ -37,11 +37,11 @@ fn each_cap_has_its_key_and_its_budget() {
         (format!("limits.token.small.mint.{MINT}.max_amount_per_period"), Budget { token, resource: mint }, 4),
     ];
     assert_eq!(Vec::from_iter(settings.caps.iter().map(|cap| (cap.name.clone(), cap.budget, cap.maximum))), expected);
-    assert_eq!(settings.period_s, 60);
+    assert_eq!(settings.schedule.period_s, 60);
 }
 
 #[test]
-fn charge_has_the_whole_fee_the_transfers_and_every_mint_only_if_there_is_a_cap() {
+fn charge_has_the_amounts_of_the_caps_of_the_cluster_and_the_token_in_the_period_of_the_pinned_block() {
     let action = wrap_instructions(vec![
         build_transfer_instruction(get_fee_payer_address(0), OWNER, 60),
         create_burn(MINT, 8),
@@ -50,9 +50,27 @@ fn charge_has_the_whole_fee_the_transfers_and_every_mint_only_if_there_is_a_cap(
     ]);
     let options =
         TransactionOptions { compute_unit_limit: Some(100_000), compute_unit_price: Some(1_000), fee_payer: None };
-    let build = |limits| create_builder(limits).build(&create_request(&action, &options), &create_window(&[])).unwrap();
-    let capped = build(create_limits());
-    let mints = [(Resource::Mint(MINT.to_bytes()), 17), (Resource::Mint([2; 32]), u64::MAX)];
-    assert_eq!(capped.charge, [[(Resource::Fee, 5_100), (Resource::Transfer, 60)], mints].concat());
-    assert_eq!(build(create_token_limits()), BuiltTransaction { charge: Vec::new(), ..capped });
+    let window = SlotWindow::from_snapshot(&Snapshot { time_ms: 179_999, ..create_snapshot(&[]) });
+    let build = |limits, token| {
+        create_builder(limits).build(&Request { token, ..create_request(&action, &options) }, &window).unwrap()
+    };
+    let (small, mint) = (Some(TokenId::from_name("small")), Resource::Mint(MINT.to_bytes()));
+    let amounts = [(None, Resource::Fee, 5_100), (small, Resource::Transfer, 60), (None, mint, 17), (small, mint, 17)];
+    for token in [None, small, Some(TokenId::from_name("other"))] {
+        let own = amounts.iter().filter(|entry| [None, token].contains(&entry.0));
+        let amounts = own.map(|&(token, resource, amount)| (Budget { token, resource }.to_cap_id(), amount)).collect();
+        let capped = build(create_limits(), token);
+        assert_eq!(capped.charge, Charge { period_start_s: 120, amounts });
+        assert_eq!(build(create_token_limits(), token), BuiltTransaction { charge: Charge::default(), ..capped });
+    }
+}
+
+#[test]
+fn new_period_length_waits_for_the_end_of_the_period_only_if_there_was_a_cap() {
+    for (previous, expected) in [(create_limits(), 120..180), (Limits::default(), 0..1_000)] {
+        let mut limits = Limits { period_s: 1_000, ..create_limits() };
+        limits.inherit_period(&previous, 130);
+        let builder = create_builder(limits);
+        assert_eq!(builder.get_message_builder().get_period_caps().schedule.find_period(170), expected);
+    }
 }

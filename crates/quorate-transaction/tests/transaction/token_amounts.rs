@@ -6,7 +6,7 @@ use quorate_transaction::{
     AccountMeta, ActiveBuilder, Address, DataPrefix, Instruction, Limits, MintLimits, RefusalReason, Rent, SlotState,
     SlotWindow, TransactionOptions, WatchedState,
 };
-use quorate_types::{BuildError, Resource};
+use quorate_types::{Budget, BuildError, Resource};
 
 use crate::fixture::*;
 
@@ -52,8 +52,14 @@ fn find_violation(limits: &Limits, instructions: &[Instruction]) -> Option<Refus
 
 fn find_charge(limits: &Limits, instructions: &[Instruction], resource: Resource) -> Option<u64> {
     let request = create_request(&wrap_instructions(instructions.to_vec()), &TransactionOptions::default());
-    let built = create_builder(limits.clone()).build(&request, &create_window(&[])).unwrap();
-    built.charge.iter().find(|entry| entry.0 == resource).map(|entry| entry.1)
+    // Only a capped resource has a charge.
+    let limits = match resource {
+        Resource::Transfer => Limits { max_transfer_lamports_per_period: Some(u64::MAX), ..limits.clone() },
+        _ => limits.clone(),
+    };
+    let built = create_builder(limits).build(&request, &create_window(&[])).unwrap();
+    let cap = Budget { token: None, resource }.to_cap_id();
+    built.charge.amounts.iter().find(|entry| entry.0 == cap).map(|entry| entry.1)
 }
 
 #[test]
@@ -185,7 +191,11 @@ fn new_account_counts_at_the_present_rent_in_validation_and_at_the_pinned_rent_i
     let (low_rent, options) = (Rent { lamports_per_byte: 696 }, TransactionOptions::default());
     let accounts = [get_fee_payer_address(0), ACCOUNT, STRANGER, MINT, SYSTEM_PROGRAM, TOKEN_PROGRAM];
     let action = wrap_instructions(vec![create_call(ASSOCIATED_TOKEN_PROGRAM, &accounts, &[&[1]])]);
-    let limits = Limits { max_transfer_lamports: MILLION, ..create_limits([], &[MINT]) };
+    let limits = Limits {
+        max_transfer_lamports: MILLION,
+        max_transfer_lamports_per_period: Some(MILLION),
+        ..create_limits([], &[MINT])
+    };
     let builder = ActiveBuilder::new(create_builder(limits.clone()));
     assert!(builder.load().validate(&action, &options).is_err());
     builder.set_rent(low_rent);
@@ -199,5 +209,6 @@ fn new_account_counts_at_the_present_rent_in_validation_and_at_the_pinned_rent_i
     let watched = window.get_newest_state().get_watched_state().unwrap();
     let watched = WatchedState { rent: low_rent, ..watched.clone() };
     let window = SlotWindow::from_state(SlotState::from_watched_snapshot(&snapshot, watched), None);
-    assert!(build(&window).unwrap().charge.contains(&(Resource::Transfer, 203_928)));
+    let transfers = Budget { token: None, resource: Resource::Transfer }.to_cap_id();
+    assert!(build(&window).unwrap().charge.amounts.contains(&(transfers, 203_928)));
 }

@@ -34,6 +34,9 @@ impl<W> Intent<W> {
         {
             context.shared.confirmed.insert(finished.outcome.clone());
         }
+        if !is_retained {
+            self.spend_reservations(context);
+        }
         if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
             voting.release_resources(context);
         }
@@ -50,13 +53,11 @@ impl<W> Intent<W> {
             return true;
         }
         if context.shared.coverage.is_outside_retention(kind) {
-            let expiry_slot = kind.get_bound_slot().unwrap_or(0) + context.shared.cluster.settings.lifetime_slots;
-            let is_retained = voting.poll_charge_inquiry(context, expiry_slot, self.synced_peers);
             voting.send_abstention(context);
-            // The inquiries of several voters must not wait for each other. The floor shows that this is no denial.
+            // The watermark in the reply shows that it is no denial.
             self.send_no_record(context);
             self.answer_clients(&Answer::OutsideRetention, answers);
-            return is_retained;
+            return false;
         }
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);

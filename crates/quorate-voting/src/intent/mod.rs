@@ -1,10 +1,12 @@
 //! One intent: its input, and its step from voting to an outcome.
 
 mod advance;
+mod reservations;
 
 use quorate_rules::{Close, IntentKind, Proposal, Record};
+use quorate_spending::Reservations;
 use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome, Request, TokenId};
-use quorate_wire::{CloseQuery, IntentTerms, Lookup, RequestSummary};
+use quorate_wire::{CloseQuery, Lookup};
 use smallvec::SmallVec;
 
 use super::compact::CompactMessages;
@@ -59,6 +61,8 @@ pub(super) struct Intent<W> {
     reporting_peers: ExecutorSet,
     /// A client has got `pending` although the outcome was known here.
     has_missed_answer: bool,
+    /// The reservations of the landing that the grant of a higher claim may still release.
+    undecided: Option<Box<Reservations>>,
 }
 
 impl<W> Intent<W> {
@@ -78,6 +82,7 @@ impl<W> Intent<W> {
             synced_peers: ExecutorSet::EMPTY,
             reporting_peers: ExecutorSet::EMPTY,
             has_missed_answer: false,
+            undecided: None,
         }
     }
 
@@ -106,12 +111,6 @@ impl<W> Intent<W> {
         let Some(lookup) = self.lookup.take_if(|lookup| lookup.count == 0 || stored.is_some()) else { return };
         context.shared.deferred_landing_count -= lookup.landing_count;
         if let Some(outcome) = stored {
-            if let Some(candidates) = self.get_voting().map(Voting::get_candidates)
-                && let Some(request) = candidates.get_announced()
-            {
-                let deadline_ms = candidates.get_charge_terms(context.header).deadline_ms;
-                context.count_late_notice(&outcome, request.clone(), deadline_ms);
-            }
             self.enter_finished(context, Finished::from_store(outcome));
         }
         // A landing is logged before the shard reports its block as followed.
@@ -137,6 +136,7 @@ impl<W> Intent<W> {
     pub fn discard_executors(&mut self, executors: ExecutorSet) {
         self.synced_peers = self.synced_peers - executors;
         self.clients.iter_mut().for_each(|client| client.denying_peers = client.denying_peers - executors);
+        self.find_reservations().into_iter().for_each(|reservations| reservations.discard_authors(executors));
         if let Some(voting) = self.get_voting_mut() {
             voting.discard_executors(executors);
         }
@@ -219,17 +219,6 @@ impl<W> Intent<W> {
         }
         if let Some(voting) = self.get_voting_mut() {
             voting.handle_proposal(context, sender, proposal);
-        }
-    }
-
-    pub fn handle_charge_notice(&mut self, context: &mut Context, terms: IntentTerms, request: Box<RequestSummary>) {
-        match &mut self.stage {
-            Stage::Voting(voting) => {
-                context.header.update_kind(terms.kind);
-                context.header.update_deadline(terms.deadline_ms);
-                voting.handle_charge_notice(context, request, terms.deadline_ms);
-            }
-            Stage::Finished(finished) => context.count_late_notice(&finished.outcome, *request, terms.deadline_ms),
         }
     }
 
@@ -324,6 +313,8 @@ impl<W> Intent<W> {
     }
 
     fn enter_finished(&mut self, context: &mut Context, finished: Finished) {
+        self.undecided =
+            self.get_voting_mut().and_then(|voting| voting.settle_reservations(context, &finished.outcome));
         if let Stage::Voting(mut voting) = std::mem::replace(&mut self.stage, Stage::Finished(finished)) {
             voting.release_resources(context);
             context.shared.voting_pool.release_voting(voting);

@@ -2,11 +2,12 @@
 
 use quorate_rules::MemberState;
 use quorate_types::{ExecutorIndex, KeyPrefix};
-use quorate_wire::{KeyHead, Message};
+use quorate_wire::{IntentTerms, KeyHead, Message};
 use smallvec::SmallVec;
 
 use super::{Shard, SharedQueries};
 use crate::compact::{CompactContent, CompactMessage};
+use crate::context::Context;
 use crate::table::IntentIndex;
 use crate::voting::Voting;
 
@@ -18,8 +19,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
         let prefix = message.get_prefix();
         let (check, content) = match message {
-            Message::CompactVote { check, round, follows_skips, excluded, .. } => {
-                (check, CompactContent::Vote { round, follows_skips, excluded })
+            Message::CompactVote { check, round, follows_skips, excluded, claim, .. } => {
+                (check, CompactContent::Vote { round, follows_skips, excluded, claim })
             }
             Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
             Message::SendNotice { .. } => return self.handle_send_notice(sender, prefix),
@@ -31,7 +32,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             self.early_messages.insert(prefix, compact);
         }
         for index in indexes {
-            let Some((intent, context)) = self.open_intent(index) else { continue };
+            let Some((intent, mut context)) = self.open_intent(index) else { continue };
+            if let (CompactContent::Vote { claim: Some(number), .. }, None) = (content, intent.get_voting()) {
+                intent.count_reservation(&mut context, sender, check, number);
+            }
             if intent.get_voting_mut().is_some_and(|voting| voting.handle_compact_message(&context, compact)) {
                 self.update_intent(index, |_, _| ());
             }
@@ -52,6 +56,18 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
 
     fn list_by_prefix(&self, prefix: KeyPrefix) -> SmallVec<[IntentIndex; 2]> {
         self.intents.iter_by_prefix(prefix).collect()
+    }
+
+    /// Applies `update` unless the intent has an outcome. The message may have overtaken the request.
+    fn update_with_terms(&mut self, terms: IntentTerms, update: impl FnOnce(&mut Voting, &mut Context)) {
+        let index = self.load_intent(terms.key);
+        self.update_intent(index, |intent, context| {
+            context.header.update_kind(terms.kind);
+            if let Some(voting) = intent.get_voting_mut() {
+                context.header.deadline_ms.get_or_insert(terms.deadline_ms);
+                update(voting, context);
+            }
+        });
     }
 
     fn handle_full_message(&mut self, sender: ExecutorIndex, message: Message) {
@@ -96,10 +112,23 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     voting.handle_member_state(context, sender, *view, MemberState::Abstained);
                 }
             }),
-            // The counters of a recovery's source may include a landing whose outcome it has dropped.
-            Message::ChargeNotice { terms, .. } if self.shared.coverage.is_outside_retention(terms.kind) => {}
-            Message::ChargeNotice { terms, request } => {
-                self.load_and_update(terms.key, |intent, context| intent.handle_charge_notice(context, terms, request))
+            Message::Claim { terms, check, claim, is_issuer } => self.update_with_terms(terms, |voting, context| {
+                voting.handle_claim(context, (sender, is_issuer), check, claim);
+            }),
+            Message::NoClaim { terms, is_scarce } => {
+                self.update_with_terms(terms, |voting, _| voting.handle_passed_turn(sender, is_scarce));
+            }
+            Message::Reservations { key, author, claims } => {
+                let (author, incarnation) = author.unwrap_or((sender, self.shared.membership.incarnations.0[sender]));
+                if self.shared.cluster.peers.contains(author)
+                    && self.shared.membership.incarnations.is_current(author, incarnation)
+                {
+                    self.update_by_key(key, |intent, context| {
+                        claims
+                            .iter()
+                            .for_each(|&(check, number)| intent.count_reservation(context, author, check, number));
+                    });
+                }
             }
             // An outcome that the store has dropped would appear in its stream a second time.
             // The floor may come from a peer, and this store then still has the outcome and acknowledges it.
@@ -109,19 +138,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 if is_ingress {
                     self.load_intent(outcome.key);
                 }
-                self.update_by_key(outcome.key, |intent, context| {
-                    // An inquiry is for a charge that no outcome has replaced here.
-                    let is_awaited =
-                        |voting: &&mut Voting| voting.has_charge_inquiry() && outcome.get_signature().is_some();
-                    match intent.get_voting_mut().filter(|voting| !is_awaited(voting)) {
-                        None => intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress),
-                        Some(voting) => {
-                            voting.handle_inquiry_denial(sender);
-                            if is_ingress {
-                                intent.add_ingress_peer(sender);
-                            }
-                        }
-                    }
+                self.update_by_key(outcome.key, |intent, context| match intent.get_voting() {
+                    None => intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress),
+                    Some(_) if is_ingress => intent.add_ingress_peer(sender),
+                    Some(_) => {}
                 });
             }
             Message::Outcome { outcome, is_synced, is_ingress } => {
@@ -136,9 +156,6 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 }
             }),
             Message::NoRecord { key, query_id, retention_watermark } => self.update_by_key(key, |intent, context| {
-                if let Some(voting) = intent.get_voting_mut() {
-                    voting.handle_inquiry_denial(sender);
-                }
                 if context.header.kind.get_bound_slot().is_none_or(|slot| slot >= retention_watermark) {
                     intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);
                 }

@@ -5,6 +5,7 @@
 //! [`Shard::handle_builds`].
 
 mod builds;
+mod claims;
 mod messages;
 
 use std::sync::Arc;
@@ -188,7 +189,12 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let terms = unfinished.terms;
         if terms.kind != IntentKind::DryRun && (!self.shared.is_active || unfinished.refusal.is_some()) {
             let index = self.load_intent(terms.key);
-            self.update_intent(index, |_, context| context.header.update_kind(terms.kind));
+            self.update_intent(index, |intent, context| {
+                context.header.update_kind(terms.kind);
+                if !context.shared.is_active {
+                    intent.restore_reservations(context, &unfinished.reservations);
+                }
+            });
             self.update_voting(index, |voting, context| voting.restore(context, unfinished));
         }
     }
@@ -217,12 +223,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let to_unfinished = |Entry { header, intent }: &Entry<W>| {
             let voting = intent.get_voting().filter(|_| header.kind != IntentKind::DryRun)?;
             let max_expiry_slot = voting.get_records().find_max_expiry_slot(own_index)?;
-            let mut requests = voting.get_candidates().list_summaries().into_vec();
-            // The counters may include a charge that is not reserved.
-            let spending = voting.get_candidates().has_charge().then(|| self.queries.get_spending());
-            if spending.is_some_and(|spending| !spending.has_reservation(header.key)) {
-                requests.iter_mut().for_each(|request| request.charge.clear());
-            }
+            let requests = voting.get_candidates().list_summaries().into_vec();
             let close = voting.get_tally().get_close(own_index);
             Some(UnfinishedIntent {
                 terms: header.get_terms(),
@@ -231,7 +232,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 has_record: true,
                 close,
                 refusal: voting.get_records().get_refusal_state().cloned().map(Box::new),
-                reserved_s: spending.and_then(|spending| spending.find_reserved_s(header.key)),
+                reservations: voting.get_records().reservations.iter().cloned().collect(),
             })
         };
         entries.filter_map(to_unfinished).collect()
@@ -423,6 +424,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.timers.expire_entries(self.now_us, |index| expired.push(index));
         self.wake_intents(&expired);
         self.grant_termination_turns();
+        self.advance_claims();
         let (mut dirty_indexes, mut answers) =
             (std::mem::take(&mut self.dirty_indexes), std::mem::take(&mut self.answers));
         for (position, &index) in dirty_indexes.iter().enumerate() {

@@ -6,7 +6,6 @@ use quorate_wire::Lookup;
 
 use super::*;
 
-#[derive(Default)]
 struct EmptyStore(SpendingMeter);
 
 impl SharedQueries for EmptyStore {
@@ -35,7 +34,7 @@ fn waiters_of_finished_intents_do_not_accumulate_while_no_slot_or_block_arrives(
         vote_timeout_us: 15_000,
         suspicion_timeout_us: 50_000,
     });
-    let mut shard = Shard::<(), EmptyStore>::new(Arc::new(cluster), Arc::default());
+    let mut shard = Shard::<(), EmptyStore>::new(Arc::new(cluster), Arc::new(EmptyStore(SpendingMeter::new(0, 3))));
     shard.activate();
     let count_waiters = |shard: &Shard<_, _>| {
         (shard.shared.slot_waiters.len(), shard.shared.block_waiters.values().map(Vec::len).sum::<usize>())

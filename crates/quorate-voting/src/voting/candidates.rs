@@ -1,18 +1,16 @@
 //! The requests for one intent, and this executor's builds of them.
 
-use quorate_rules::{IntentKind, RefusedRequest, Version};
-use quorate_spending::Headroom;
+use quorate_rules::{RefusedRequest, Version};
 use quorate_types::{
     ActionHash, BlockTime, BuildError, BuiltTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome,
     RefusalReason, Request, RequestHash, Signature, TokenId,
 };
-use quorate_wire::{Delivery, IntentTerms, RequestSummary, RequestTag, VoteCheck};
+use quorate_wire::{RequestSummary, RequestTag, VoteCheck};
 use smallvec::SmallVec;
 
 use super::records::Records;
 use crate::build_result::BuildNumber;
-use crate::context::{Context, Header};
-use crate::missed_charges::create_notice;
+use crate::context::Context;
 use crate::{BuildResult, Event, SharedQueries};
 
 /// An executor keeps this many of its own clients' requests for one intent.
@@ -21,6 +19,7 @@ const MAX_OWN_CANDIDATE_COUNT: usize = 4;
 /// cannot be read without its request.
 const MAX_CANDIDATE_COUNT: usize = MAX_OWN_CANDIDATE_COUNT * MAX_EXECUTOR_COUNT;
 
+#[expect(clippy::large_enum_variant, reason = "nearly every request is built, so a box would only add an allocation")]
 enum Build {
     Missing,
     AwaitingSlot,
@@ -61,8 +60,10 @@ impl Candidate {
         }
     }
 
-    fn has_charge(&self) -> bool {
-        self.get_transaction().is_some_and(|built| !built.charge.is_empty())
+    /// Returns the build and its check if a cap applies to it.
+    pub fn find_charged_build(&self) -> Option<(&BuiltTransaction, VoteCheck)> {
+        let Build::Built(built, check) = &self.build else { return None };
+        (!built.charge.is_empty()).then_some((built, *check))
     }
 
     pub fn to_summary(&self) -> RequestSummary {
@@ -116,11 +117,6 @@ pub struct Candidates {
     list: SmallVec<[Candidate; 1]>,
     /// The requests from before a restart, and the builds that a cap has discarded.
     summaries: Vec<RequestSummary>,
-    /// The request whose certified bytes a peer has sent. The log does not get it, because no vote has reserved it.
-    announced: Option<Box<RequestSummary>>,
-    /// The deadline of the first request that was built or announced, or zero. It dates the charge, whereas a settlement
-    /// or an expired copy lowers the intent's deadline also if the peers land it.
-    charge_deadline_ms: u64,
     /// The API token of the first request that has one.
     token: Option<TokenId>,
 }
@@ -149,35 +145,11 @@ impl Candidates {
         self.list_summaries().into_iter().next().map(to_request).unwrap_or_default()
     }
 
-    /// Reserves the charge of a transaction that a peer has sent.
-    pub fn add_announced_request(&mut self, context: &Context, request: Box<RequestSummary>, deadline_ms: u64) {
-        self.update_charge_deadline(deadline_ms);
-        context.queries.get_spending().reserve_announced_charge(context.header.key, &request);
-        self.announced.get_or_insert(request);
-    }
-
-    fn update_charge_deadline(&mut self, deadline_ms: u64) {
-        if self.charge_deadline_ms == 0 {
-            self.charge_deadline_ms = deadline_ms;
-        }
-    }
-
-    /// Returns the intent's terms for the meter and for a charge notice.
-    pub fn get_charge_terms(&self, header: &Header) -> IntentTerms {
-        let terms = header.get_terms();
-        IntentTerms { deadline_ms: terms.deadline_ms.max(self.charge_deadline_ms), ..terms }
-    }
-
-    pub fn get_announced(&self) -> Option<&RequestSummary> {
-        self.announced.as_deref()
-    }
-
     /// Keeps those of `summaries` that tell something new.
     pub fn restore_summaries(&mut self, summaries: &[RequestSummary]) {
         for summary in summaries {
             let is_covered_by = |known: &RequestSummary| match summary.signature_head {
-                Some(_) if summary.charge.is_empty() => known.signature_head == summary.signature_head,
-                Some(_) => known == summary,
+                Some(_) => known.signature_head == summary.signature_head,
                 None => true,
             };
             if !self.summaries.iter().any(is_covered_by) {
@@ -186,66 +158,12 @@ impl Candidates {
         }
     }
 
-    pub fn has_charge(&self) -> bool {
-        self.announced.is_some()
-            || self.list.iter().any(Candidate::has_charge)
-            || self.summaries.iter().any(|summary| !summary.charge.is_empty())
-    }
-
-    /// Returns the sender of the request of `version`, and how near a vote for it would be to a cap, unless it has no
-    /// charge or is a dry run.
-    pub fn assess_headroom(&self, context: &Context, version: &Version) -> Option<(ExecutorIndex, Headroom)> {
-        let candidate = self.find_by_hash(version.request_hash).filter(|candidate| candidate.has_charge())?;
-        let assess_charge =
-            || context.queries.get_spending().assess_headroom(context.header.key, &candidate.to_summary());
-        (context.header.kind != IntentKind::DryRun).then(|| (candidate.sender, assess_charge()))
-    }
-
-    /// Reserves the charge of a vote for `version`; a dry run only checks it. If it would exceed a cap, this refuses the
-    /// request and returns false.
-    pub fn reserve_charge(&mut self, context: &mut Context, version: &Version) -> bool {
-        let candidate = self.list.iter_mut().find(|candidate| candidate.request_hash == version.request_hash);
-        let Some(candidate) = candidate.filter(|candidate| candidate.has_charge()) else { return true };
-        let (spending, key, summary) = (context.queries.get_spending(), context.header.key, candidate.to_summary());
-        let result = match context.header.kind {
-            IntentKind::DryRun => spending.check_charge(key, &summary),
-            _ => spending.reserve_charge(key, &summary),
-        };
-        let Err(detail) = result else { return true };
-        context.effects.exceeded_caps.push((key, detail));
-        candidate.build = Build::Refused(RefusalReason::PeriodLimitExceeded);
-        // The other executors may still land it.
-        self.summaries.push(summary);
-        false
-    }
-
-    /// Replaces the intent's reservation by what `outcome` has spent. A landing counts even without this executor's vote.
-    pub fn count_spending(&self, context: &mut Context, outcome: &Outcome) {
-        if !self.has_charge() {
-            let is_built = self.list.iter().any(|candidate| candidate.get_transaction().is_some());
-            if outcome.get_signature().is_some() && !is_built {
-                context.record_uncounted_landing();
-            }
-            return;
-        }
-        let mut requests = self.list_summaries();
-        requests.extend(self.announced.as_deref().cloned());
-        let mut terms = self.get_charge_terms(context.header);
-        let is_confirmed = context.open_spending().count_outcome(outcome, &requests, terms.deadline_ms);
-        match requests.into_iter().find(|request| request.has_landed(outcome) && !request.charge.is_empty()) {
-            Some(request) if is_confirmed => {
-                // After a restart only the reservation may show the period, and a notice's receiver has none.
-                let period_start_s = context.queries.get_spending().find_period_start_s();
-                terms.deadline_ms = terms.deadline_ms.max(period_start_s.unwrap_or(0) * 1000);
-                // Only the block has shown the landing, so its sender's notices may be lost too.
-                if outcome.voters.is_empty() && self.announced.is_none() {
-                    let notice = create_notice(context.queries.get_spending(), terms, request.clone());
-                    context.send_with_delivery(context.get_reachable_peers(), notice, Delivery::REPAIR);
-                }
-                context.record_counted_landing(terms, request);
-            }
-            None if outcome.get_signature().is_some() => context.record_uncounted_landing(),
-            _ => {}
+    /// Discards the build of a request for which this executor cannot vote.
+    pub fn refuse_request(&mut self, request_hash: RequestHash, reason: RefusalReason) {
+        if let Some(candidate) = self.list.iter_mut().find(|candidate| candidate.request_hash == request_hash) {
+            // The other executors may still land it.
+            self.summaries.push(candidate.to_summary());
+            candidate.build = Build::Refused(reason);
         }
     }
 
@@ -360,10 +278,6 @@ impl Candidates {
                 Build::AwaitingSlot
             }
         };
-        if candidate.has_charge() {
-            let deadline_ms = candidate.request.deadline_ms;
-            self.update_charge_deadline(deadline_ms);
-        }
     }
 
     /// Makes the requests that waited for their pinned slot due for another attempt.

@@ -2,7 +2,7 @@
 //!
 //! Each ballot is sent once, in compact form. Everything beyond that takes tokens from the shard's retry budget.
 
-use quorate_rules::{IntentKind, Record, Vote};
+use quorate_rules::{ClaimNumber, IntentKind, Record, Vote};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome};
 use quorate_wire::{LandingReport, Message, VoteCheck};
 
@@ -43,6 +43,14 @@ impl Exchange {
 
     pub fn get_unmatched_senders(&self) -> ExecutorSet {
         self.unmatched.iter().map(|message| message.sender).collect()
+    }
+
+    /// Returns the reservations that the unmatched votes name.
+    pub fn iter_reservations(&self) -> impl Iterator<Item = (ExecutorIndex, VoteCheck, ClaimNumber)> {
+        self.unmatched.iter().filter_map(|message| match message.content {
+            CompactContent::Vote { claim, .. } => Some((message.sender, message.check, claim?)),
+            CompactContent::Outcome(_) => None,
+        })
     }
 
     pub fn add_message(&mut self, message: CompactMessage) {
@@ -105,7 +113,7 @@ impl Exchange {
         self.unmatched.retain(|&mut CompactMessage { sender, check, content, received_us }| {
             let candidate = candidates.find_by_check(check);
             match content {
-                CompactContent::Vote { round, follows_skips, excluded } => {
+                CompactContent::Vote { round, follows_skips, excluded, .. } => {
                     let find_tallied = || {
                         records
                             .get_tally()
@@ -241,9 +249,16 @@ impl Exchange {
     }
 }
 
-fn create_compact_vote(context: &Context, round: usize, follows_skips: bool, vote: &Vote) -> Message {
+fn create_compact_vote(
+    context: &Context,
+    records: &Records,
+    round: usize,
+    follows_skips: bool,
+    vote: &Vote,
+) -> Message {
     let (prefix, check) = (context.header.key.to_prefix(), VoteCheck::new(&vote.version));
-    Message::CompactVote { prefix, check, round: round as u8, follows_skips, excluded: vote.excluded }
+    let claim = records.reservations.iter_own_claims(check).find_map(|(number, is_synced)| is_synced.then_some(number));
+    Message::CompactVote { prefix, check, round: round as u8, follows_skips, excluded: vote.excluded, claim }
 }
 
 /// Sends the newest ballot of `record`, which had `previous_round_count` ballots when it was last sent.
@@ -266,8 +281,13 @@ pub fn publish_ballot(
         let local = peers.filter(|peer| regions[peer] == regions[candidate.sender]);
         let is_region_complete =
             (local - tally.get_authors()).is_empty() && local.len() + 1 >= cluster.get_quorum_size();
-        let receivers = if is_region_complete { ExecutorSet::from_index(candidate.sender) } else { peers };
-        return context.send_message(receivers, create_compact_vote(context, 1, true, vote));
+        // Every holder of a rival claim needs to know whether this one has a grant.
+        let receivers = if is_region_complete && records.reservations.is_empty() {
+            ExecutorSet::from_index(candidate.sender)
+        } else {
+            peers
+        };
+        return context.send_message(receivers, create_compact_vote(context, records, 1, true, vote));
     }
     if record.ballots.len() > 1 {
         // Each receiver checks viability itself, and may lack a standby vote or the ballots of a faulty executor.
@@ -281,7 +301,7 @@ pub fn publish_ballot(
     }
     match record.ballots[previous_round_count..] {
         [Some(vote)] if record.ballots[0].is_some() => {
-            context.broadcast_message(create_compact_vote(context, previous_round_count, false, &vote))
+            context.broadcast_message(create_compact_vote(context, records, previous_round_count, false, &vote))
         }
         _ => records.send_records(context, peers, ExecutorSet::from_index(own_index)),
     }
@@ -304,5 +324,6 @@ pub fn send_state(context: &mut Context, receivers: ExecutorSet, candidates: &Ca
         let message = Message::Request { request: candidate.request.clone(), is_ingress: false };
         context.send_message(receivers - receivers.filter(has_request), message);
     }
-    records.send_records(context, receivers, records.get_tally().get_authors());
+    records.send_claims(context, receivers);
+    records.send_records(context, receivers, context.shared.cluster.members);
 }

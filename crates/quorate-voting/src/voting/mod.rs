@@ -2,7 +2,7 @@
 
 mod build_plan;
 mod candidates;
-mod charge_inquiry;
+mod claims;
 mod closing;
 mod exchange;
 mod policy;
@@ -16,22 +16,22 @@ mod termination;
 use std::ops::RangeInclusive;
 
 use quorate_rules::{
-    Certificate, Close, IntentKind, MemberState, Proposal, Record, RefusalValue, RefusedRequest, Tally, ViewId, Vote,
+    Certificate, Close, IntentKind, MemberState, Proposal, Record, RefusalValue, RefusedRequest, Tally, ViewId,
     find_specific_reason,
 };
-use quorate_spending::Headroom;
+use quorate_spending::Reservations;
 use quorate_types::{
     Answer, BlockTime, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, TokenId,
     prefetch_value,
 };
-use quorate_wire::{CloseQuery, Message, RequestSummary, UnfinishedIntent};
+use quorate_wire::{CloseQuery, Message, UnfinishedIntent, VoteCheck};
 
 use self::build_plan::BuildPlan;
 pub(super) use self::candidates::Candidate;
 use self::candidates::Candidates;
-use self::charge_inquiry::ChargeInquiry;
+use self::claims::Claims;
 use self::exchange::Exchange;
-use self::policy::{Policy, SequencerStep, SequencerWait, poll_sequencer};
+use self::policy::Policy;
 pub(super) use self::pool::VotingPool;
 use self::records::Records;
 pub(super) use self::submission::LedgerLink;
@@ -61,12 +61,9 @@ pub(super) struct Voting {
     submission: Submission,
     termination: Termination,
     final_refusal: Option<Box<RefusalValue>>,
-    charge_inquiry: ChargeInquiry,
+    claims: Claims,
     /// Whether a client has given the intent to this executor, which then owes it an outcome.
     is_ingress: bool,
-    /// Whether the peers wait for this executor's vote, because a cap is near.
-    is_sequencer: bool,
-    sequencer_wait: SequencerWait,
     /// The reason for a close if the intent was never open here.
     arrival_reason: Option<RefusalReason>,
 }
@@ -88,10 +85,8 @@ impl Voting {
         self.certificate.as_ref()
     }
 
-    /// Returns the certified request, if this executor has built it and its landing would spend a charge.
-    pub fn find_certified_charge(&self, kind: IntentKind) -> Option<RequestSummary> {
-        let candidate = self.candidates.find_by_version(&self.get_certificate()?.version)?;
-        Some(candidate.to_summary()).filter(|request| kind != IntentKind::DryRun && !request.charge.is_empty())
+    pub fn get_reservations_mut(&mut self) -> &mut Reservations {
+        &mut self.records.reservations
     }
 
     /// A request for a known intent joins it: it is sent to the peers only if this executor comes to vote for it.
@@ -239,10 +234,6 @@ impl Voting {
         self.submission.handle_notice(now_us, sender);
     }
 
-    pub fn handle_charge_notice(&mut self, context: &Context, request: Box<RequestSummary>, deadline_ms: u64) {
-        self.candidates.add_announced_request(context, request, deadline_ms);
-    }
-
     pub fn handle_new_slot(&mut self) {
         self.candidates.handle_new_slot();
     }
@@ -271,6 +262,9 @@ impl Voting {
             self.is_ingress = true;
             self.records.log_requests(context, &self.candidates);
         }
+        if self.records.has_unlogged_reservations() {
+            self.records.log_reservations(context, &self.candidates);
+        }
     }
 
     pub fn renew_log_record(&mut self, context: &mut Context) {
@@ -281,11 +275,6 @@ impl Voting {
     pub fn release_resources(&mut self, context: &mut Context) {
         self.records.leave_shard(context, &self.candidates);
         self.termination.end_wait(context);
-        // During recovery the node settles the charges of the intents that the store has an outcome of.
-        if context.shared.is_active && self.candidates.has_charge() {
-            let key = context.header.key;
-            context.open_spending().spend_reservation(key);
-        }
     }
 
     /// Returns whether a peer's vote is here, readable or not.
@@ -363,15 +352,21 @@ impl Voting {
         }
     }
 
-    /// Counts and sends this executor's record once it is synced. A close after the deadline goes only to initiators.
+    /// Counts and sends this executor's record and reservations once they are synced. A close after the deadline goes only
+    /// to initiators.
     pub fn release_synced_record(&mut self, context: &mut Context) {
-        let Some((record, previous_round_count)) = self.records.take_synced_record(context) else { return };
-        if context.is_open() && !self.records.send_close(context, context.shared.cluster.peers) {
-            if std::mem::take(&mut self.is_sequencer) {
-                let (peers, own_index) = (context.shared.cluster.peers, context.shared.cluster.get_own_index());
-                self.records.send_records(context, peers, ExecutorSet::from_index(own_index));
-            }
+        let (peers, mut has_reservations) =
+            (context.shared.cluster.peers, self.records.count_synced_reservations(context) > 0);
+        if let Some((record, previous_round_count)) = self.records.take_synced_record(context)
+            && context.is_open()
+            && !self.records.send_close(context, peers)
+        {
             exchange::publish_ballot(context, &self.candidates, &self.records, &record, previous_round_count);
+            // A vote names one reservation.
+            has_reservations &= self.records.reservations.get_total_count() > 1;
+        }
+        if has_reservations {
+            self.records.send_reservations(context, peers, context.shared.cluster.members - peers);
         }
     }
 
@@ -387,11 +382,9 @@ impl Voting {
         if self.certificate.is_none() && context.is_open() {
             self.exchange.report_quorum(context, &self.candidates, &self.records);
         }
-        self.refund_void_votes(context);
         self.exchange.query_missing_input(context, &self.candidates, &self.records, has_clients);
         let has_landed = self.exchange.find_landing_report(&self.candidates).is_some();
         if !has_landed && self.poll_expiry(context) {
-            // The meter takes a deadline as evidence of a landing's period.
             context
                 .header
                 .update_deadline(context.get_cluster_time_us().saturating_sub(MIN_DEADLINE_REDUCTION_US) / 1000);
@@ -406,6 +399,7 @@ impl Voting {
         context.header.timers.stop(Timer::BackupBuild);
         if !is_expired && !has_landed {
             self.vote_and_submit(context, has_clients);
+            self.log_further_reservations(context);
         }
         if context.header.kind == IntentKind::DryRun {
             let awaits_slot = self.candidates.as_slice().iter().any(Candidate::is_awaiting_slot);
@@ -430,19 +424,6 @@ impl Voting {
         !is_expired || self.terminate_intent(context, has_clients, has_landed, is_proven)
     }
 
-    /// Releases the reservation of votes that the peers' closes keep out of every certificate. The refusal may take until
-    /// the expiry, and a further vote reserves the charge again.
-    fn refund_void_votes(&self, context: &Context) {
-        if !self.get_tally().get_closed().is_empty()
-            && self.candidates.has_charge()
-            && self.certificate.is_none()
-            && self.candidates.get_announced().is_none()
-            && self.records.are_own_votes_void(&context.shared.cluster)
-        {
-            context.queries.get_spending().refund_reservation(context.header.key);
-        }
-    }
-
     /// Returns whether all bytes that the intent can still send have expired, long before its deadline. A certified
     /// version stays viable, so no round can replace it.
     fn poll_expiry(&self, context: &mut Context) -> bool {
@@ -462,6 +443,9 @@ impl Voting {
     fn vote_and_submit(&mut self, context: &mut Context, has_clients: bool) {
         let has_votes = self.has_votes();
         self.build_plan.queue_builds(context, &self.candidates, has_votes);
+        if context.header.kind != IntentKind::DryRun && self.poll_missing_grant(context) {
+            return;
+        }
         if let Some(certificate) = &self.certificate {
             let certified = self.candidates.find_by_version(&certificate.version);
             if let Some(candidate) = certified.filter(|_| context.header.kind != IntentKind::DryRun) {
@@ -484,32 +468,17 @@ impl Voting {
         }
         if let Some(reason) = self.candidates.find_refusal() {
             self.records.write_close(context, &self.candidates, reason);
-        } else if let Some((round, mut ballot)) =
+        } else if let Some((round, ballot)) =
             self.policy.choose_ballot(context, &self.candidates, &self.records, &self.exchange)
         {
-            if let Some(Vote { version, excluded }) = &mut ballot {
-                let headroom = self.candidates.assess_headroom(context, version);
-                if headroom.is_some_and(|(_, headroom)| headroom != Headroom::Ample) {
-                    context.repeat_recent_notices();
-                }
-                let (tally, wait) = (self.records.get_tally(), &mut self.sequencer_wait);
-                match headroom.map(|headroom| poll_sequencer(context, headroom, tally, wait)) {
-                    None | Some(SequencerStep::Decide) => {}
-                    Some(SequencerStep::DecideAsSequencer) => self.is_sequencer = true,
-                    Some(SequencerStep::VoteEarly(impaired)) => *excluded = impaired,
-                    Some(SequencerStep::Wait) => return,
-                    Some(SequencerStep::Refuse) => {
-                        return self.records.write_close(context, &self.candidates, RefusalReason::PeriodLimitExceeded);
-                    }
-                }
-                if !self.candidates.reserve_charge(context, version) {
-                    return self.vote_and_submit(context, has_clients);
-                }
-            }
             if let Some(request) = ballot.and_then(|vote| self.candidates.share_request(vote.version.request_hash)) {
                 context.broadcast_message(Message::Request { request, is_ingress: true });
+                // Only a shared request gets a claim.
+                context.header.timers.set(Timer::Claim, context.now_us + 1);
             }
-            self.records.write_ballot(context, &self.candidates, round, ballot);
+            if ballot.is_none_or(|vote| self.may_vote(context, VoteCheck::new(&vote.version))) {
+                self.records.write_ballot(context, &self.candidates, round, ballot);
+            }
         }
     }
 
@@ -573,7 +542,9 @@ impl Voting {
     /// Returns the cause of a refusal if the votes show it.
     fn find_voting_reason(&self) -> Option<RefusalReason> {
         let versions = self.get_tally().get_versions();
-        if self.certificate.is_some() {
+        if let Some(reason) = self.find_cap_reason() {
+            Some(reason)
+        } else if self.certificate.is_some() {
             Some(RefusalReason::LedgerTimeout)
         } else if versions.iter().any(|left| versions.iter().any(|right| left.find_mismatch(right).is_some())) {
             Some(RefusalReason::DigestMismatch)

@@ -4,8 +4,9 @@ use quorate_rules::{
     Close, LogSequence, MemberState, Proposal, Record, RefusalState, RefusedRequest, Tally, UnsyncedRecord, Version,
     Vote,
 };
+use quorate_spending::Reservations;
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, Slot};
-use quorate_wire::{CloseQuery, Cluster, LogRecord, Message, UnfinishedIntent};
+use quorate_wire::{CloseQuery, LogRecord, Message, UnfinishedIntent};
 
 use super::candidates::Candidates;
 use super::closing::Closing;
@@ -18,6 +19,9 @@ pub struct Records {
     /// When each executor's newest ballot arrived.
     arrival_times_us: [u64; MAX_EXECUTOR_COUNT],
     unsynced: UnsyncedRecord,
+    pub reservations: Reservations,
+    /// The sequence of the newest log record, and the total count of `reservations` then.
+    logged_reservations: (LogSequence, u32),
     has_own_record: bool,
     /// The log epoch of this executor's newest log record of the intent.
     log_epoch: Option<u64>,
@@ -69,22 +73,6 @@ impl Records {
 
     pub fn iter_votes(&self, voter: ExecutorIndex) -> impl Iterator<Item = Vote> {
         (0..self.tally.get_round_count(voter)).filter_map(move |round| self.tally.get_vote(voter, round))
-    }
-
-    /// Returns whether this executor has voted, and the peers' records keep each of its votes out of every certificate.
-    pub fn are_own_votes_void(&self, cluster: &Cluster) -> bool {
-        let (tally, own_index) = (&self.tally, cluster.get_own_index());
-        let has_lost_votes = |author| tally.get_close(author).map(|close| close.has_lost_votes);
-        let is_void = |round| {
-            let Some(vote) = tally.get_vote(own_index, round) else { return true };
-            let is_unknown = |peer| tally.get_round_count(peer) <= round && has_lost_votes(peer) != Some(false);
-            let possible = cluster.members.filter(is_unknown) | tally.find_voters(round, &vote.version);
-            (possible - vote.excluded).len() < cluster.get_quorum_size()
-        };
-        !self.is_awaiting_sync()
-            && has_lost_votes(own_index) != Some(true)
-            && self.iter_votes(own_index).next().is_some()
-            && (0..tally.get_round_count(own_index)).all(is_void)
     }
 
     /// Returns the executors that voted other bytes for a request that this executor has built.
@@ -171,11 +159,7 @@ impl Records {
             let (earliest_block, request) = (context.shared.followed_block, candidates.find_first_request());
             self.merge_refusal_state(context, candidates, &RefusalState { earliest_block, request, accepted: None });
         }
-        if candidates.has_charge() {
-            let terms = context.header.get_terms();
-            let record = context.queries.get_spending().create_reservation_record(terms.key, terms.deadline_ms);
-            context.effects.log_records.extend(record);
-        }
+        self.logged_reservations = (context.effects.log_sequence, self.reservations.get_total_count());
         self.leave_log_epoch(context);
         self.first_sequence.get_or_insert(context.effects.log_sequence);
         self.log_epoch = Some(context.shared.log_epoch);
@@ -185,6 +169,7 @@ impl Records {
             record,
             requests: candidates.list_summaries(),
             refusal: self.get_refusal_state().cloned().map(Box::new),
+            reservations: self.reservations.iter().cloned().collect(),
         })
     }
 
@@ -301,7 +286,7 @@ impl Records {
     /// Returns the latest expiry in the records, if any executor has one.
     pub fn find_max_expiry_slot(&self, own_index: ExecutorIndex) -> Option<Slot> {
         let synced = self.tally.get_authors().iter().map(|author| self.tally.get_record(author));
-        let own = self.has_own_record().then(|| self.get_own_record(own_index));
+        let own = (self.has_own_record() || !self.reservations.is_empty()).then(|| self.get_own_record(own_index));
         synced.chain(own).map(|record| record.get_max_expiry_slot()).max()
     }
 
@@ -313,6 +298,43 @@ impl Records {
             let (terms, record) = (context.header.get_terms(), Box::new(self.tally.get_record(index)));
             context.send_message(receivers - ExecutorSet::from_index(index), Message::Record { terms, author, record });
         }
+        self.send_reservations(context, receivers, authors);
+    }
+
+    /// Sends the synced reservations of `authors`.
+    pub fn send_reservations(&self, context: &mut Context, receivers: ExecutorSet, authors: ExecutorSet) {
+        let list_rows = || self.reservations.get_tally().iter_reservations();
+        for index in (list_rows().fold(ExecutorSet::EMPTY, |union, row| union | row.2) & authors).iter() {
+            let is_own = index == context.shared.cluster.get_own_index();
+            let author = (!is_own).then(|| (index, context.shared.membership.incarnations.0[index]));
+            let claims = list_rows().filter(|row| row.2.contains(index)).map(|row| (row.0, row.1)).collect();
+            let message = Message::Reservations { key: context.header.key, author, claims };
+            context.send_message(receivers - ExecutorSet::from_index(index), message);
+        }
+    }
+
+    /// Sends the claims that this executor has reserved.
+    pub fn send_claims(&self, context: &mut Context, receivers: ExecutorSet) {
+        for reservation in self.reservations.iter() {
+            let (terms, check, claim) =
+                (context.header.get_terms(), reservation.check, reservation.claim.clone().into());
+            context.send_message(receivers, Message::Claim { terms, check, claim, is_issuer: false });
+        }
+    }
+
+    pub fn has_unlogged_reservations(&self) -> bool {
+        self.logged_reservations.1 < self.reservations.get_total_count()
+    }
+
+    pub fn log_reservations(&mut self, context: &mut Context, candidates: &Candidates) {
+        self.append_record(context, candidates, self.get_own_record(context.shared.cluster.get_own_index()));
+    }
+
+    /// Counts this executor's reservations once they are synced. Returns the number of the new ones.
+    pub fn count_synced_reservations(&mut self, context: &Context) -> usize {
+        let ((sequence, total_count), cluster) = (self.logged_reservations, &context.shared.cluster);
+        let synced_count = if sequence <= context.shared.synced_sequence { total_count } else { 0 };
+        self.reservations.count_synced(&cluster.quorums, cluster.get_own_index(), synced_count)
     }
 
     /// Sends this executor's close, if that and any acceptance are synced. Returns whether they are.

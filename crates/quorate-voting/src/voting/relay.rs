@@ -1,6 +1,6 @@
 //! Passes an ingress's request on to the peers that may not get it from the ingress in time.
 
-use quorate_types::{ExecutorIndex, Request};
+use quorate_types::{ExecutorIndex, ExecutorSet, Request};
 use quorate_wire::Message;
 
 use crate::context::Context;
@@ -18,9 +18,16 @@ pub fn forward_expired_request(context: &mut Context, request: &Request) {
     }
 }
 
-/// Forwards `request` to each peer that suspects its `ingress`, if this executor is in that peer's region or is its best
-/// relay.
 pub fn relay_request(context: &mut Context, ingress: ExecutorIndex, request: &Request) {
+    let receivers = find_relay_receivers(context, ingress);
+    if !receivers.is_empty() {
+        context.send_message(receivers, Message::Request { request: request.clone(), is_ingress: false });
+    }
+}
+
+/// Returns each peer that suspects `ingress`, if the intent is open and this executor is in that peer's region or is its
+/// best relay.
+pub fn find_relay_receivers(context: &Context, ingress: ExecutorIndex) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     let (own_index, regions) = (cluster.get_own_index(), &cluster.settings.regions);
     let suspects = |observer, peer| {
@@ -42,7 +49,5 @@ pub fn relay_request(context: &mut Context, ingress: ExecutorIndex, request: &Re
     let receivers = (active & cluster.peers).filter(|receiver| {
         suspects(receiver, ingress) && (regions[receiver] == regions[own_index] || is_best_relay(receiver))
     });
-    if !receivers.is_empty() && context.is_open() {
-        context.send_message(receivers, Message::Request { request: request.clone(), is_ingress: false });
-    }
+    if context.is_open() { receivers } else { ExecutorSet::EMPTY }
 }

@@ -198,7 +198,6 @@ impl Termination {
 pub fn find_last_slot(context: &Context, candidates: &Candidates, records: &Records) -> Slot {
     let cluster = &context.shared.cluster;
     let pins = candidates.as_slice().iter().map(|candidate| candidate.request.pinned_slot);
-    let pins = pins.chain(candidates.get_announced().map(|request| request.pinned_slot));
     let expiry_slots = pins.map(|slot| slot + cluster.settings.lifetime_slots);
     expiry_slots.chain(records.find_max_expiry_slot(cluster.get_own_index())).max().unwrap_or(0)
 }

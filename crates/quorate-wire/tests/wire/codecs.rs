@@ -33,7 +33,7 @@ proptest! {
     #[test]
     fn records_and_outcomes_round_trip(record in generate_record(), outcome in generate_outcome(), deadline_ms: u64) {
         let terms = IntentTerms { key: outcome.key, kind: IntentKind::from_bound_slot(outcome.pinned_slot), deadline_ms };
-        for log_record in [LogRecord::Outcome(outcome.clone()), LogRecord::Intent { terms, record: record.clone(), requests: Default::default(), refusal: None }] {
+        for log_record in [LogRecord::Outcome(outcome.clone()), LogRecord::Intent { terms, record: record.clone(), requests: Default::default(), refusal: None, reservations: Default::default() }] {
             let mut bytes = Vec::new();
             log_record.encode(&mut bytes);
             prop_assert_eq!(LogRecord::decode(&bytes), Ok(log_record));

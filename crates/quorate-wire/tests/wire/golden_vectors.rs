@@ -7,13 +7,14 @@ use quorate_rules::{
     Record, RefusalState, RefusalValue, RefusedRequest, ViewId,
 };
 use quorate_types::{
-    ActionHash, BlockTime, Budget, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome,
-    OutcomeDetails, OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Resource, Signature, TokenId,
+    ActionHash, BlockTime, CapId, Charge, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome,
+    OutcomeDetails, OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Signature, TokenId,
 };
 use quorate_wire::{
-    CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, CloseQuery, Counter, EpochStatus, Frame, HeaderCodec,
-    Heartbeat, HeartbeatExtension, IntentTerms, LandingReport, LogRecord, Message, PersistentState, Phase,
-    RequestSummary, SpendingReport, StopHistory, StopStatus, StorePosition, VoteCheck, decode_frame, encode_value,
+    AccountId, AccountPage, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Claim, ClaimedRange, CloseQuery,
+    EpochStatus, Frame, HeaderCodec, Heartbeat, HeartbeatExtension, IntentTerms, LandedSum, LandingReport, LogRecord,
+    Message, PersistentState, Phase, RequestSummary, Reservation, SpendingRecord, SpendingReport, SpentUnits,
+    StopHistory, StopStatus, StorePosition, SumPosition, VoteCheck, decode_frame, encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -97,18 +98,35 @@ fn create_summary() -> RequestSummary {
         pinned_slot: 300,
         action_hash: ActionHash(6),
         signature_head: create_outcome().get_signature().map(Into::into),
-        charge: vec![(Resource::Fee, 5_000), (Resource::Transfer, 19), (Resource::Mint([18; 32]), 20)],
+        charge: Charge { period_start_s: 18, amounts: [(CapId(0), 5_000), (CapId(1), 19)][..].into() },
         metadata: Default::default(),
     }
+}
+
+fn create_claim() -> Claim {
+    Claim { attempt: 1, period_start_s: 18, ranges: [ClaimedRange { cap: CapId(1), start: 20, length: 19 }][..].into() }
+}
+
+fn create_spent_units() -> SpentUnits {
+    let account = AccountId { period_start_s: 18, cap: CapId(1) };
+    SpentUnits { account, expiry_slot: 308, ranges: [3..5, 20..39].into_iter().collect() }
 }
 
 /// Returns one frame of each kind.
 pub fn list_frames() -> Vec<Frame> {
     let (key, prefix, check) = (KEY, KEY.to_prefix(), VoteCheck::new(&create_version(1)));
     let (author, record) = (Some((3, INCARNATION)), Box::new(create_record()));
+    let number = create_claim().compute_number();
     let messages = [
         Message::Request { request: create_request(), is_ingress: true },
-        Message::CompactVote { prefix, check, round: 1, follows_skips: true, excluded: ExecutorSet(0b100) },
+        Message::CompactVote {
+            prefix,
+            check,
+            round: 1,
+            follows_skips: true,
+            excluded: ExecutorSet(0b100),
+            claim: Some(number),
+        },
         Message::CompactOutcome {
             prefix,
             check,
@@ -138,7 +156,9 @@ pub fn list_frames() -> Vec<Frame> {
         Message::Abstention { key, view: Box::new(create_proposal().view) },
         Message::AcknowledgementRequest { key },
         Message::SendNotice { prefix },
-        Message::ChargeNotice { terms: TERMS, request: Box::new(create_summary()) },
+        Message::Claim { terms: TERMS, check, claim: create_claim().into(), is_issuer: true },
+        Message::NoClaim { terms: TERMS, is_scarce: true },
+        Message::Reservations { key, author, claims: vec![(check, number)] },
     ];
     let mut heartbeat = Heartbeat {
         phase: Phase::Active,
@@ -163,8 +183,16 @@ pub fn list_frames() -> Vec<Frame> {
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
     let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)], unconfirmed: vec![ExecutorSet(2)] };
-    let amounts = vec![(Budget { token: create_outcome().details.token, resource: Resource::Transfer }, 19)];
-    let spending = SpendingReport { period_start_s: 18, slot: 299, amounts, unconfirmed_amounts: vec![20] };
+    let page = AccountPage {
+        window: 0..50,
+        spent: create_spent_units(),
+        reserved: [5..6, 40..42].into_iter().collect(),
+        reserved_slot: 309,
+        is_checked: true,
+        held_for: ExecutorSet(0b10),
+        sum: Some(LandedSum { slot: 299, amount: 2 }),
+    };
+    let spending = SpendingReport { verified_slot: 299, min_period_start_s: 17, rounds: [7; 7], pages: vec![page] };
     messages
         .into_iter()
         .map(Frame::Message)
@@ -177,7 +205,7 @@ pub fn list_frames() -> Vec<Frame> {
         .collect()
 }
 
-fn list_log_records() -> [LogRecord; 10] {
+fn list_log_records() -> Vec<LogRecord> {
     let progress = PersistentState {
         incarnations: INCARNATIONS,
         starts: vec![STORE_POSITION],
@@ -186,12 +214,14 @@ fn list_log_records() -> [LogRecord; 10] {
         retention_watermark: 17,
         ..PersistentState::from_init()
     };
-    let (token, mint) = (create_outcome().details.token, Resource::Mint([18; 32]));
-    [
+    let (check, signature_head) = (VoteCheck::new(&create_version(1)), create_summary().signature_head.unwrap());
+    let sums = vec![(create_spent_units().account, Some(LandedSum { slot: 299, amount: 2 }))];
+    vec![
         LogRecord::Intent {
             terms: TERMS,
             record: create_record(),
             requests: [create_summary()].into(),
+            reservations: [Reservation { check, signature_head, expiry_slot: 308, claim: create_claim() }].into(),
             refusal: Some(Box::new(RefusalState {
                 earliest_block: BlockTime { slot: 298, time_ms: DEADLINE_MS },
                 request: RefusedRequest::default(),
@@ -204,12 +234,9 @@ fn list_log_records() -> [LogRecord; 10] {
             ..create_outcome()
         }),
         LogRecord::PersistentState(Box::new(progress)),
-        LogRecord::Spending([(Budget { token, resource: mint }, Counter { updated_s: 21, spent: 22 })].into()),
-        LogRecord::Charge(KEY, [(Budget { token: None, resource: Resource::Fee }, Counter::default())].into()),
-        LogRecord::UnconfirmedSpending([(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
-        LogRecord::PresumedSpending(300, [(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
-        LogRecord::SpendingPeriod(60),
-        LogRecord::ReservationTime(KEY, 21),
+        LogRecord::Spending(SpendingRecord::Spent(vec![create_spent_units()])),
+        LogRecord::Spending(SpendingRecord::Sums(SumPosition { slot: 299, gap_time_s: 16 }, sums)),
+        LogRecord::Spending(SpendingRecord::MinPeriod(17)),
     ]
 }
 

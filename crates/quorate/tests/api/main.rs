@@ -1,5 +1,6 @@
 //! The API, the Rust SDK and the client commands against real clusters. The ledger's records judge what landed.
 
+mod caps;
 mod cluster;
 mod commands;
 mod damage;

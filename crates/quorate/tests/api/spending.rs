@@ -12,14 +12,14 @@ use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_u
 
 const CAP_KEY: &str = "max_transfer_lamports_per_period";
 
-fn create_transfer(cluster: &TestCluster, intent_id: &str, lamports: u64) -> Intent {
+pub fn create_transfer(cluster: &TestCluster, intent_id: &str, lamports: u64) -> Intent {
     let sender = cluster.description.fee_payer.parse().unwrap();
     let instructions = vec![build_transfer_instruction(sender, Address::new_from_array([7; 32]), lamports)];
     Intent { action: Action::Instructions { instructions, lookup_tables: Vec::new() }, ..create_intent(intent_id, 0) }
 }
 
 /// Returns the reason of the refusal, or else the status.
-async fn submit_transfer(cluster: &TestCluster, executor: usize, intent_id: &str, lamports: u64) -> Value {
+pub async fn submit_transfer(cluster: &TestCluster, executor: usize, intent_id: &str, lamports: u64) -> Value {
     let answer = cluster.submit(executor, &create_transfer(cluster, intent_id, lamports)).await;
     answer.get("reason").filter(|reason| reason.is_string()).unwrap_or(&answer["status"]).clone()
 }

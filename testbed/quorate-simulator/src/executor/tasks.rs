@@ -44,6 +44,9 @@ impl Process {
     }
 
     pub(super) fn start_repairs(&self) {
+        if self.node.get_driver().get_machine().settings.cap.is_some() {
+            self.spawn(async |node| node.run_spending_sums().await);
+        }
         self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
         if self.node.get_driver().get_machine().settings.completes_outcomes {
             self.spawn(async |node| node.run_completions(async |peer| connect_to_peer(&node, peer).await).await);

@@ -204,7 +204,8 @@ impl Generator {
     fn add_tokens(&mut self, scenario: &mut Scenario) {
         let [capped, other] = ["capped", "other"].map(TokenId::from_name);
         let (maximum, period_s) = (self.random.random_range(3..20), choose(&mut self.random, &[1, 2, 86_400, 86_400]));
-        scenario.settings.cap = Some(CapSettings { token: capped, maximum, period_s });
+        scenario.settings.cap =
+            Some(CapSettings { token: choose(&mut self.random, &[Some(capped), None]), maximum, period_s });
         for (_, step) in &mut scenario.steps {
             if let Step::Fire(trigger) = step {
                 trigger.token = Some(choose(&mut self.random, &[capped, capped, other]));

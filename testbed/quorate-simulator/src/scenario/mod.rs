@@ -89,7 +89,8 @@ impl Scenario {
             }
         }
         world.await_quiescence()?;
-        self.probe_cluster(world)
+        self.probe_cluster(world)?;
+        world.drain_cap()
     }
 
     /// Asks one executor for each old intent, by a query or a re-pin, and expects a new intent to land.
@@ -114,13 +115,6 @@ impl Scenario {
         let trigger = Trigger { window_ms: 1000, ..Trigger::new(PROBE_INTENT_NUMBER, 0) };
         let call = world.fire_trigger(&trigger);
         world.await_quiescence()?;
-        // A charge that has outlasted the retention is refunded by the peers' reports, which end after its expiry.
-        let timeout_us = 2 * SECOND + world.get_history().ledger.get_max_settlement_us();
-        // An open reservation gets no such time, and fails the checker.
-        if world.list_cap_usage().iter().all(|usage| usage.reserved == 0) {
-            _ = world.wait_until(timeout_us, |world| world.list_cap_usage().iter().all(|usage| usage.presumed == 0));
-        }
-        world.environment.history.final_usage = world.list_cap_usage();
         if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
             return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));
         }

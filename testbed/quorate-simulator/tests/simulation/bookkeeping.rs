@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 
 use quorate_simulator::{
-    ActionKind, CapSettings, ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology,
+    ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology,
 };
 use quorate_types::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 
+use crate::cap_claims::sum_transfers;
+use crate::cap_faults::{await_exact_usage, list_usage};
 use crate::fixture::*;
 
 /// A block is final after 16 s.
@@ -26,19 +28,11 @@ fn get_token() -> TokenId {
 
 /// A transaction transfers 1 to 3.
 fn create_capped_settings(maximum: u64) -> Settings {
-    Settings { cap: Some(CapSettings { token: get_token(), maximum, period_s: 86_400 }), ..create_settings() }
+    Settings { cap: Some(CapSettings { token: Some(get_token()), maximum, period_s: 86_400 }), ..create_settings() }
 }
 
 fn create_capped_trigger(intent_number: u64, ingress: ExecutorIndex) -> Trigger {
     Trigger { intent_number, token: Some(get_token()), ..create_trigger(ingress) }
-}
-
-fn sum_transfers(world: &World) -> u64 {
-    world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
-}
-
-fn list_usage(world: &World) -> Vec<(u64, u64)> {
-    world.list_cap_usage().iter().map(|usage| (usage.spent, usage.reserved)).collect()
 }
 
 #[test]
@@ -60,9 +54,7 @@ fn rolling_restart_before_finality_keeps_the_token_the_action_and_the_charge() {
         }
         finish_run(&mut world);
         assert_eq!(ALL.map(|index| world.list_outcomes(index)[0].details.token), [Some(get_token()); 5]);
-        if kind == FaultKind::Kill {
-            assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
-        }
+        await_exact_usage(&mut world);
     }
 }
 
@@ -89,8 +81,8 @@ fn simultaneous_intents_that_do_not_fit_together_use_only_what_lands() {
     let statuses = calls.map(|call| await_outcome(&mut world, call).status);
     assert!(statuses.contains(&OutcomeStatus::Refused { reason: RefusalReason::PeriodLimitExceeded }), "{statuses:?}");
     finish_run(&mut world);
-    assert!(sum_transfers(&world) <= 5, "statuses={statuses:?}");
-    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+    assert!(sum_transfers(&world) <= 3, "statuses={statuses:?}");
+    await_exact_usage(&mut world);
 }
 
 #[test]
@@ -103,13 +95,13 @@ fn cap_is_exact_for_consecutive_intents_on_slow_disks_that_are_replaced() {
         world.await_quiescence().unwrap();
     }
     assert!((8..=10).contains(&sum_transfers(&world)), "sum={}", sum_transfers(&world));
-    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+    await_exact_usage(&mut world);
     finish_run(&mut world);
 }
 
 #[test]
 fn cap_opens_in_each_period_although_nobody_reads_the_status() {
-    let cap = Some(CapSettings { token: get_token(), maximum: 3, period_s: 1 });
+    let cap = Some(CapSettings { token: Some(get_token()), maximum: 3, period_s: 1 });
     let mut world = start_world(Settings { cap, ..create_settings() });
     for number in 0..5 {
         let call = world.fire_trigger(&create_capped_trigger(number, A));
@@ -135,10 +127,11 @@ fn voter_that_overlooks_a_landing_until_the_end_of_the_retention_counts_it() {
     world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([B]));
     world.run_for(retention_slots * slot_us + TIMEOUT_US);
     assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
-    assert_eq!(list_usage(&world)[B], (0, sum_transfers(&world)));
+    let (spent, reserved) = list_usage(&world)[B];
+    assert_eq!(spent + reserved, sum_transfers(&world));
     world.undo_all_faults();
     assert!(world.wait_until(TIMEOUT_US, |world| world.get_unfinished_count() == 0));
-    assert_eq!(list_usage(&world)[B], (sum_transfers(&world), 0));
+    await_exact_usage(&mut world);
 }
 
 #[test]
@@ -154,11 +147,11 @@ fn request_that_exceeded_the_cap_does_not_count_after_a_restart_past_the_retenti
     world.run_for(retention_slots * slot_us + 5 * SECOND);
     finish_run(&mut world);
     assert!(find_voters(&world).is_empty());
-    assert_eq!(list_usage(&world), [(0, 0); 5]);
+    await_exact_usage(&mut world);
 }
 
 #[test]
-fn charge_outlasts_two_restarts_during_a_recovery_that_has_copied_the_outcome() {
+fn reservation_is_spent_by_an_outcome_that_a_recovery_has_copied() {
     let mut world = start_world(create_capped_settings(100));
     let voters = [B, C, D, E];
     drop_messages(&mut world, &voters, &[A]);
@@ -170,11 +163,11 @@ fn charge_outlasts_two_restarts_during_a_recovery_that_has_copied_the_outcome() 
         let outage = world.apply_fault(FaultKind::Kill.with_targets(voters));
         world.undo_fault(outage);
         world.run_for(5 * SECOND);
-        assert!(world.find_active_executors() == to_set(&[A]) && !world.list_outcomes(B).is_empty());
+        assert!(!world.list_outcomes(B).is_empty());
     }
     world.run_for(30 * SECOND);
     finish_run(&mut world);
-    assert_eq!(list_usage(&world)[B..], [(sum_transfers(&world), 0); 4]);
+    await_exact_usage(&mut world);
 }
 
 #[test]
@@ -195,7 +188,7 @@ fn voter_that_overlooks_a_landing_and_restarts_counts_it_once() {
     restart_executor(&mut world, B, FaultKind::Kill);
     await_activation(&mut world, B);
     finish_run(&mut world);
-    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+    await_exact_usage(&mut world);
 }
 
 #[test]
@@ -218,22 +211,7 @@ fn refusal_that_leaves_the_retention_during_a_recovery_refunds_its_charge() {
     restart_executor(&mut world, B, FaultKind::Kill);
     world.run_for(3 * SECOND);
     finish_run(&mut world);
-    assert_eq!(list_usage(&world), [(0, 0); 5]);
-}
-
-#[test]
-fn executor_that_gets_the_requests_too_late_to_vote_counts_them_at_once() {
-    let topology = create_topology(&[3, 2], |_, _| 200);
-    let mut world = start_world(Settings { cap: create_capped_settings(100).cap, ..Settings::new(1, topology) });
-    for number in 0..5 {
-        let call = world.fire_trigger(&Trigger { window_ms: 100, ..create_capped_trigger(number, A) });
-        assert!(await_outcome(&mut world, call).get_signature().is_some());
-        world.run_for(150 * MS);
-        let sums: Vec<_> = list_usage(&world).iter().map(|(spent, reserved)| spent + reserved).collect();
-        assert_eq!(sums, [sum_transfers(&world); 5], "number={number}");
-    }
-    finish_run(&mut world);
-    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+    await_exact_usage(&mut world);
 }
 
 /// In the end each executor has missed some landings, and the load never pauses.
@@ -253,11 +231,11 @@ fn every_executor_counts_the_landings_that_it_missed_in_a_partition_once() {
     }
     finish_run(&mut world);
     world.run_for(3 * SECOND);
-    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+    await_exact_usage(&mut world);
 }
 
 #[test]
-fn voter_that_is_cut_off_for_the_whole_retention_counts_only_a_landing_once_all_peers_have_reported() {
+fn voter_that_is_cut_off_for_the_whole_retention_keeps_only_the_units_of_a_landing() {
     for (has_landed, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = start_world(Settings { retention_slots: Some(10), ..create_capped_settings(100) });
         world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
@@ -270,52 +248,9 @@ fn voter_that_is_cut_off_for_the_whole_retention_counts_only_a_landing_once_all_
         if is_restarted {
             restart_executor(&mut world, A, FaultKind::Kill);
         }
-        let (spent, reserved) = list_usage(&world)[A];
-        assert!(spent + reserved > 0, "{:?}", list_usage(&world));
         finish_run(&mut world);
         world.run_for(5 * SECOND);
-        assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5], "is_restarted={is_restarted}");
-    }
-}
-
-#[test]
-fn presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down() {
-    let mut world = start_world(Settings { retention_slots: Some(10), ..create_capped_settings(100) });
-    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
-    world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
-    world.run_for(10 * SECOND);
-    world.apply_fault(FaultKind::Kill.with_targets([E]));
-    world.undo_fault(partition);
-    world.run_for(5 * SECOND);
-    assert!(matches!(list_usage(&world)[..], [(1.., 0), (0, 0), (0, 0), (0, 0)]), "{:?}", list_usage(&world));
-}
-
-/// See `bug-cap-counts-too-much.md`. Nothing has landed, and the only quorum needs A.
-#[test]
-#[should_panic(expected = "the cap counts too much")]
-fn known_issue_presumed_landing_refuses_an_intent_while_two_peers_are_down() {
-    let mut world = start_world(Settings { retention_slots: Some(10), ..create_capped_settings(3) });
-    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
-    for intent_number in 0..3 {
-        world.fire_trigger(&Trigger { flags, is_abandoned: true, ..create_capped_trigger(intent_number, A) });
-    }
-    world.run_for(10 * SECOND);
-    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
-    world.undo_fault(partition);
-    world.run_for(5 * SECOND);
-    assert_eq!(sum_transfers(&world), 0);
-    // One of three consecutive pins transfers 3.
-    for (intent_number, offset) in (3..).zip([0, -1, -2]) {
-        let flags = RequestFlags { is_slot_bound: false, is_dry_run: true };
-        let call = world.fire_trigger(&Trigger {
-            flags,
-            pin: Pin::Default(offset),
-            ..create_capped_trigger(intent_number, B)
-        });
-        assert!(world.wait_until(TIMEOUT_US, |world| world.get_result(call).is_some()));
-        assert!(matches!(world.get_result(call), Some(Answer::DryRunCertified { .. })), "the cap counts too much");
+        await_exact_usage(&mut world);
     }
 }
 
@@ -356,7 +291,7 @@ fn voter_whose_blocks_trail_its_retention_watermark_counts_the_landing_that_they
     finish_run(&mut world);
     world.run_for(5 * SECOND);
     assert!(sum_transfers(&world) > 0);
-    assert_eq!(list_usage(&world)[A], (sum_transfers(&world), 0));
+    await_exact_usage(&mut world);
 }
 
 /// A and B vote. C learns the landing from its block, after A's retention has ended and B has lost its disk.
@@ -385,25 +320,8 @@ fn voter_whose_node_omits_a_landing_counts_it_although_the_other_voter_has_lost_
         world.run_for(30 * SECOND);
         finish_run(&mut world);
         world.run_for(5 * SECOND);
-        let expected = [(sum_transfers(&world), 0); 3];
-        assert_eq!(list_usage(&world), expected, "block_lag_us={block_lag_us} is_restarted={is_restarted}");
+        await_exact_usage(&mut world);
     }
-}
-
-#[test]
-fn charge_that_has_left_the_retention_in_a_partition_ends_with_that_period() {
-    let cap = Some(CapSettings { token: get_token(), maximum: 100, period_s: 20 });
-    let mut world = start_world(Settings { cap, retention_slots: Some(10), ..create_settings() });
-    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
-    world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
-    world.run_until(19 * SECOND);
-    assert_ne!(list_usage(&world)[A], (0, 0));
-    world.apply_fault(FaultKind::Kill.with_targets([E]));
-    world.run_until(22 * SECOND);
-    world.undo_fault(partition);
-    world.run_for(3 * SECOND);
-    assert_eq!(list_usage(&world), [(0, 0); 4]);
 }
 
 /// See `bug-cap-counts-too-much.md`.

@@ -1,7 +1,6 @@
 //! The collision policy: when to vote, for which request, and whom to exclude. Nothing here affects safety.
 
 mod exclusions;
-mod sequencer;
 
 use std::cmp::Reverse;
 
@@ -10,7 +9,6 @@ use quorate_types::{ExecutorIndex, ExecutorSet};
 use quorate_wire::Cluster;
 
 use self::exclusions::{choose_contested_exclusions, choose_first_exclusions, get_preferred_exclusions};
-pub use self::sequencer::{SequencerStep, SequencerWait, poll_sequencer};
 use super::candidates::{Candidate, Candidates};
 use super::exchange::Exchange;
 use super::records::Records;

@@ -9,7 +9,7 @@ mod queue_model;
 
 use quorate_rules::{Certificate, CertifiedTransaction, SendWindow};
 use quorate_types::{ExecutorIndex, ExecutorSet};
-use quorate_wire::{Delivery, Message};
+use quorate_wire::Message;
 
 use self::ledger_link::TransmissionKind;
 pub use self::ledger_link::{FIRST_MARGIN_US, LedgerLink};
@@ -18,7 +18,6 @@ use super::candidates::Candidate;
 use super::records::Records;
 use crate::Event;
 use crate::context::{Context, compute_backoff_us};
-use crate::missed_charges::create_notice;
 use crate::timer::Timer;
 
 /// How much longer than the ledger's round trip a receipt takes without a queue.
@@ -51,6 +50,11 @@ pub struct Submission {
 impl Submission {
     pub fn has_sent(&self) -> bool {
         self.send_count > 0
+    }
+
+    /// Makes the first copy due at once. The turns follow from the votes, but a grant may reach their holders later.
+    pub fn skip_turns(&mut self, now_us: u64) {
+        self.first_turn = Some(Turn { rank: 0, time_us: now_us, notice_due_us: None });
     }
 
     pub fn handle_notice(&mut self, now_us: u64, sender: ExecutorIndex) {
@@ -99,11 +103,6 @@ impl Submission {
             return context.header.timers.set(Timer::Send, now_us + HELD_TRANSMISSION_INTERVAL_US);
         };
         context.effects.transactions.push(transaction);
-        if !self.has_sent() && !built.charge.is_empty() {
-            let notice =
-                create_notice(context.queries.get_spending(), context.header.get_terms(), candidate.to_summary());
-            context.send_with_delivery(context.shared.cluster.peers - certificate.voters, notice, Delivery::LIVE);
-        }
         self.record_send(context);
     }
 

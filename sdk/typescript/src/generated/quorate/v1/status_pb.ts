@@ -347,7 +347,7 @@ export type CapStatus = Message<"quorate.v1.CapStatus"> & {
   spent: bigint;
 
   /**
-   * The amounts of this executor's votes on intents without an outcome.
+   * The further amount that this executor has reserved or spent.
    *
    * @generated from field: uint64 reserved = 4;
    */

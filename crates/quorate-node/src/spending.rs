@@ -1,0 +1,102 @@
+//! Connects the accounts of the caps to the log, to the recovery's copies and to the outcome store.
+
+use quorate_spending::{SpendingMeter, UnsummedLandings};
+use quorate_types::{ExecutorIndex, Slot};
+use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingRecord};
+
+use crate::{Driver, Node};
+
+const SUM_INTERVAL_US: u64 = 100_000;
+/// The sums wait this long for a landing's charge or for a damaged outcome, and then count as unknown.
+const CHARGE_TIMEOUT_US: u64 = 30_000_000;
+/// With more landings without a charge, they do so at once.
+const MAX_UNKNOWN_COUNT: usize = 1_000_000;
+
+impl<D: Driver> Node<D> {
+    pub fn get_spending(&self) -> &SpendingMeter {
+        &self.spending
+    }
+
+    pub(super) fn append_spending_records(&self, records: Vec<SpendingRecord>) {
+        if !records.is_empty() {
+            self.driver.append_log(&Vec::from_iter(records.into_iter().map(LogRecord::Spending)));
+        }
+    }
+
+    /// Appends the state of all accounts, so that none depends on an earlier log record.
+    pub(super) fn append_spending_checkpoint(&self) {
+        let accounts = self.spending.lock_accounts();
+        let records = if accounts.is_empty() { Vec::new() } else { accounts.create_records() };
+        drop(accounts);
+        self.append_spending_records(records);
+    }
+
+    /// Returns the spent units for a starting peer. The list of unfinished intents must precede it, because a reservation
+    /// moves from there to here.
+    pub(super) fn export_spending_state(&self) -> SpendingCopy {
+        self.spending.lock_accounts().create_copy()
+    }
+
+    /// Takes a source's `copy`, after the shards have restored its unfinished intents.
+    pub(super) fn import_spending_state(&self, peer: ExecutorIndex, is_peer_active: bool, copy: SpendingCopy) {
+        let mut accounts = self.spending.lock_accounts();
+        let records = accounts.import_copy(peer, is_peer_active, copy);
+        let is_empty = accounts.is_empty();
+        drop(accounts);
+        self.append_spending_records(if is_empty { Vec::new() } else { records });
+    }
+
+    /// Sums the charges of the verified landings, for the life of the executor.
+    pub async fn run_spending_sums(&self) -> ! {
+        // The outcomes before `sequence` include every landing through `read_slot`.
+        let (mut landings, mut sequence, mut read_slot) = (UnsummedLandings::default(), 0, 0);
+        let mut waiting_since = (0, self.driver.get_monotonic_us());
+        loop {
+            self.driver.sleep(SUM_INTERVAL_US).await;
+            let (outcome_count, now_us) =
+                (self.driver.get_store_status().outcome_count, self.driver.get_monotonic_us());
+            let slots = self.spending.lock_accounts().poll_unsummed_slots();
+            let Some((summed_slot, verified_slot)) = slots else {
+                if self.is_ready() && self.spending.lock_accounts().is_empty() {
+                    sequence = outcome_count;
+                }
+                waiting_since.1 = now_us;
+                continue;
+            };
+            let is_read = self.read_landings(&mut landings, &mut sequence, summed_slot).await;
+            // The store may have dropped an unread landing whose pin is below the watermark. Slot 0 precedes the first cap.
+            let max_dropped_slot = self.get_view().retention_watermark + self.cluster.settings.lifetime_slots;
+            let has_dropped = summed_slot > 0 && summed_slot.max(read_slot) + 1 < max_dropped_slot;
+            read_slot = if is_read { verified_slot } else { read_slot };
+            waiting_since = if waiting_since.0 == summed_slot { waiting_since } else { (summed_slot, now_us) };
+            let mut accounts = self.spending.lock_accounts();
+            let is_summed = is_read && !has_dropped && accounts.add_landings(&mut landings, verified_slot);
+            let is_overdue = now_us > waiting_since.1 + CHARGE_TIMEOUT_US || landings.unknown.len() > MAX_UNKNOWN_COUNT;
+            if has_dropped || is_overdue && !is_summed {
+                accounts.skip_landings(&mut landings, verified_slot);
+            }
+        }
+    }
+
+    /// Reads the outcomes from `sequence` on, and again those that lacked their charges. Returns false if one is damaged.
+    async fn read_landings(&self, landings: &mut UnsummedLandings, sequence: &mut u64, summed_slot: Slot) -> bool {
+        while let Some(&(_, key)) = landings.unknown.first()
+            && let Ok(Some(outcome)) = self.driver.read_outcome(key).await
+            && outcome.details.charge.is_some()
+        {
+            landings.unknown.pop_first();
+            landings.add_outcome(&outcome);
+        }
+        let end_sequence = self.driver.get_store_status().outcome_count;
+        while *sequence < end_sequence && landings.unknown.len() <= MAX_UNKNOWN_COUNT {
+            let page = self.driver.scan_outcomes(*sequence, CatchUpFrame::MAX_ITEM_COUNT).await;
+            let Ok((outcomes, next_sequence)) = page else { return false };
+            outcomes
+                .iter()
+                .filter(|outcome| outcome.slot > summed_slot)
+                .for_each(|outcome| landings.add_outcome(outcome));
+            *sequence = next_sequence;
+        }
+        *sequence >= end_sequence
+    }
+}

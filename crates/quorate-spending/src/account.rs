@@ -1,0 +1,90 @@
+//! The units of one cap in one period.
+
+use quorate_types::Slot;
+use quorate_wire::LandedSum;
+
+use crate::allocator::Allocator;
+use crate::comparison::Comparison;
+use crate::range_set::{ALL_UNITS, RangeMultiset, RangeSet, Units};
+use crate::start_check::AccountCheck;
+
+#[derive(Default)]
+pub struct Account {
+    /// The units of landings, and of versions that may have landed.
+    spent: RangeSet,
+    /// The latest expiry of those versions.
+    spent_slot: Slot,
+    pub reserved: RangeMultiset,
+    pub reserved_slot: Slot,
+    /// Those of `reserved` whose intent has landed, and which a higher grant may still supersede. A log and a copy have
+    /// them as spent.
+    pub undecided: RangeMultiset,
+    /// `None` if a charge is unknown.
+    pub sum: Option<LandedSum>,
+    pub allocator: Allocator,
+    pub comparison: Comparison,
+    pub check: AccountCheck,
+}
+
+impl Account {
+    pub fn new(sum: Option<LandedSum>) -> Self {
+        Self { sum, ..Self::default() }
+    }
+
+    pub fn get_spent(&self) -> &RangeSet {
+        &self.spent
+    }
+
+    pub fn get_spent_slot(&self) -> Slot {
+        self.spent_slot
+    }
+
+    /// Adds the units of versions that expire by `expiry_slot`.
+    pub fn spend_units(&mut self, ranges: impl IntoIterator<Item = Units>, expiry_slot: Slot) {
+        for range in ranges {
+            self.comparison.exempt_range(range.clone());
+            self.spent.insert(range);
+            self.spent_slot = self.spent_slot.max(expiry_slot);
+        }
+    }
+
+    pub fn drop_units(&mut self, units: &RangeSet) {
+        self.spent.remove_all(units.iter());
+    }
+
+    pub fn is_used(&self, range: &Units) -> bool {
+        self.spent.intersects_range(range) || self.reserved.as_set().intersects_range(range)
+    }
+
+    pub fn count_used_units(&self) -> u64 {
+        match self.reserved.as_set() {
+            reserved if reserved.is_empty() => self.spent.get_unit_count(),
+            reserved => RangeSet::find_common([&self.spent, reserved], 1, ALL_UNITS).get_unit_count(),
+        }
+    }
+
+    /// Returns whether `amount` more units keep the used ones within `maximum`. After a cap was lowered, units above it count.
+    pub fn has_room(&self, amount: u64, maximum: u64) -> bool {
+        let has_room = |used_count| maximum.checked_sub(amount).is_some_and(|max_count| used_count <= max_count);
+        has_room(self.spent.get_unit_count().saturating_add(self.reserved.as_set().get_unit_count()))
+            || has_room(self.spent.get_unit_count()) && has_room(self.count_used_units())
+    }
+
+    /// Returns the amount that no release can free.
+    pub fn count_spent_units(&self) -> u64 {
+        self.spent.get_unit_count().max(self.sum.map_or(0, |sum| sum.amount))
+    }
+
+    pub fn refresh_holes(&mut self) {
+        self.allocator.refresh_holes([&self.spent, self.reserved.as_set()], self.comparison.iter_spent_by_peers());
+    }
+
+    pub fn refresh_candidates(&mut self, verified_slot: Slot) {
+        self.comparison.refresh_candidates(&self.spent, self.spent_slot, verified_slot);
+    }
+
+    /// Returns the allocator, and the spent and the reserved units.
+    pub fn split_allocator(&mut self) -> (&mut Allocator, [&RangeSet; 2], &Comparison) {
+        (&mut self.allocator, [&self.spent, self.reserved.as_set()], &self.comparison)
+    }
+}

@@ -1,0 +1,226 @@
+//! Sets and multisets of units, stored as ranges.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use itertools::Itertools;
+
+pub type Units = Range<u64>;
+
+/// No cap has the unit `u64::MAX`.
+pub const ALL_UNITS: Units = 0..u64::MAX;
+
+pub fn count_units(range: &Units) -> u64 {
+    range.end - range.start
+}
+
+/// Adjacent ranges merge, so the consecutive claims of one issuer take one entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RangeSet {
+    /// The end of each range by its start.
+    ends: BTreeMap<u64, u64>,
+    unit_count: u64,
+}
+
+impl RangeSet {
+    pub fn is_empty(&self) -> bool {
+        self.unit_count == 0
+    }
+
+    pub fn get_unit_count(&self) -> u64 {
+        self.unit_count
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Units> {
+        self.ends.iter().map(|(&start, &end)| start..end)
+    }
+
+    /// Returns the intersection with `window`.
+    pub fn iter_within(&self, window: Units) -> impl Iterator<Item = Units> {
+        let first = self.ends.range(..window.start).next_back();
+        let ranges = first.into_iter().chain(self.ends.range(window.start..window.end.max(window.start)));
+        ranges.map(move |(&start, &end)| start.max(window.start)..end.min(window.end)).filter(|range| !range.is_empty())
+    }
+
+    pub fn intersects_range(&self, range: &Units) -> bool {
+        !range.is_empty() && self.ends.range(..range.end).next_back().is_some_and(|(_, &end)| end > range.start)
+    }
+
+    pub fn insert(&mut self, Range { start, mut end }: Units) {
+        if start >= end {
+            return;
+        }
+        loop {
+            match self.ends.range_mut(..=end).next_back() {
+                Some((&other_start, other_end)) if other_start <= start && *other_end >= start => {
+                    self.unit_count += end.saturating_sub(*other_end);
+                    *other_end = end.max(*other_end);
+                    return;
+                }
+                Some((&other_start, &mut other_end)) if other_start > start => {
+                    self.ends.remove(&other_start);
+                    self.unit_count -= other_end - other_start;
+                    end = end.max(other_end);
+                }
+                _ => {
+                    self.ends.insert(start, end);
+                    self.unit_count += end - start;
+                    return;
+                }
+            }
+        }
+    }
+
+    pub fn remove(&mut self, Range { start, end }: Units) {
+        while start < end
+            && let Some((&other_start, other_end)) = self.ends.range_mut(..end).next_back()
+            && *other_end > start
+        {
+            let previous_end = std::mem::replace(other_end, start);
+            self.unit_count -= previous_end.min(end) - other_start.max(start);
+            if other_start >= start {
+                self.ends.remove(&other_start);
+            }
+            if previous_end > end {
+                self.ends.insert(end, previous_end);
+            }
+            if other_start <= start {
+                return;
+            }
+        }
+    }
+
+    pub fn remove_all(&mut self, ranges: impl IntoIterator<Item = Units>) {
+        ranges.into_iter().for_each(|range| self.remove(range));
+    }
+
+    /// Replaces the units in `window` by `ranges`.
+    pub fn replace_window(&mut self, window: Units, ranges: impl IntoIterator<Item = Units>) {
+        self.remove(window);
+        self.extend(ranges);
+    }
+
+    /// Returns the units in `window` that at least `min_count` of `sets` contain.
+    pub fn find_common<'a>(sets: impl IntoIterator<Item = &'a Self>, min_count: usize, window: Units) -> Self {
+        let to_steps = |range: Units| [(range.start, true), (range.end, false)];
+        let steps = sets.into_iter().map(|set| set.iter_within(window.clone()).flat_map(to_steps)).kmerge();
+        let (mut common, mut count, mut previous_unit) = (Self::default(), 0, 0);
+        for (unit, is_start) in steps {
+            if count >= min_count {
+                common.insert(previous_unit..unit);
+            }
+            (count, previous_unit) = (if is_start { count + 1 } else { count - 1 }, unit);
+        }
+        common
+    }
+}
+
+impl Extend<Units> for RangeSet {
+    fn extend<I: IntoIterator<Item = Units>>(&mut self, ranges: I) {
+        ranges.into_iter().for_each(|range| self.insert(range));
+    }
+}
+
+impl FromIterator<Units> for RangeSet {
+    fn from_iter<I: IntoIterator<Item = Units>>(ranges: I) -> Self {
+        let mut set = Self::default();
+        set.extend(ranges);
+        set
+    }
+}
+
+impl From<Units> for RangeSet {
+    fn from(range: Units) -> Self {
+        std::iter::once(range).collect()
+    }
+}
+
+/// Counts how often each unit was inserted. Only the claims of one intent and copied reservations overlap, so most
+/// multisets have one layer.
+#[derive(Clone, Debug, Default)]
+pub struct RangeMultiset {
+    distinct: RangeSet,
+    /// The units that were inserted more than once.
+    repeated: Option<Box<RangeMultiset>>,
+}
+
+impl RangeMultiset {
+    pub fn as_set(&self) -> &RangeSet {
+        &self.distinct
+    }
+
+    pub fn insert(&mut self, range: Units) {
+        if self.distinct.intersects_range(&range) {
+            let repeated = self.repeated.get_or_insert_default();
+            self.distinct.iter_within(range.clone()).for_each(|part| repeated.insert(part));
+        }
+        self.distinct.insert(range);
+    }
+
+    /// # Panics
+    /// If a unit of `range` is not in the multiset.
+    pub fn remove(&mut self, range: Units) {
+        let expected_count = self.distinct.unit_count.checked_sub(count_units(&range));
+        self.distinct.remove(range.clone());
+        assert_eq!(Some(self.distinct.unit_count), expected_count, "range={range:?} was not inserted");
+        let Some(repeated) = &mut self.repeated else { return };
+        for part in repeated.distinct.iter_within(range).collect_vec() {
+            repeated.remove(part.clone());
+            self.distinct.insert(part);
+        }
+        self.repeated.take_if(|repeated| repeated.distinct.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn generate_range() -> impl Strategy<Value = Units> {
+        (0..48_u64, 0..16_u64).prop_map(|(start, length)| start..start + length)
+    }
+
+    fn to_bits(ranges: impl IntoIterator<Item = Units>) -> u64 {
+        ranges.into_iter().flatten().fold(0, |bits, unit| bits | 1 << unit)
+    }
+
+    proptest! {
+        #[test]
+        fn set_equals_a_bitmap(changes in vec((any::<bool>(), generate_range()), 0..40), window in generate_range()) {
+            let (mut set, mut bits, window_bits) = (RangeSet::default(), 0, to_bits([window.clone()]));
+            for (is_insert, range) in changes {
+                bits = if is_insert { bits | to_bits([range.clone()]) } else { bits & !to_bits([range.clone()]) };
+                if is_insert { set.insert(range) } else { set.remove(range) }
+                prop_assert_eq!((to_bits(set.iter()), set.get_unit_count()), (bits, bits.count_ones().into()));
+                prop_assert!(set.iter().tuple_windows().all(|(left, right)| left.end < right.start));
+                prop_assert!(set.iter().all(|range| !range.is_empty()));
+                prop_assert_eq!(to_bits(set.iter_within(window.clone())), bits & window_bits);
+                prop_assert_eq!(set.intersects_range(&window), bits & window_bits != 0);
+            }
+        }
+
+        #[test]
+        fn common_units_are_those_with_the_count(
+            lists in vec(vec(generate_range(), 0..6), 0..6), min_count in 1..5_usize, window in generate_range()
+        ) {
+            let sets = lists.into_iter().map(RangeSet::from_iter).collect_vec();
+            let is_common = |unit: &u64| sets.iter().filter(|set| to_bits(set.iter()) >> unit & 1 == 1).count() >= min_count;
+            let expected: RangeSet = window.clone().filter(is_common).map(|unit| unit..unit + 1).collect();
+            prop_assert_eq!(RangeSet::find_common(&sets, min_count, window), expected);
+        }
+
+        #[test]
+        fn multiset_has_a_unit_until_its_last_removal(ranges in vec(generate_range(), 0..12).prop_shuffle()) {
+            let mut multiset = RangeMultiset::default();
+            ranges.iter().sorted_by_key(|range| range.end).for_each(|range| multiset.insert(range.clone()));
+            for (index, range) in ranges.iter().enumerate() {
+                prop_assert_eq!(to_bits(multiset.as_set().iter()), to_bits(ranges[index..].iter().cloned()));
+                multiset.remove(range.clone());
+            }
+            prop_assert!(multiset.as_set().is_empty() && multiset.repeated.is_none());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! The accounts in the log and in a peer's copy. Reservations are recorded with their intents instead.
+
+use itertools::Itertools;
+use quorate_types::{Budget, Slot};
+use quorate_wire::{AccountId, LandedSum, LogRecord, SpendingRecord, SpentUnits, SumPosition};
+
+use crate::range_set::{ALL_UNITS, RangeSet, Units};
+use crate::{Accounts, sums};
+
+/// A range takes at most 20 bytes, and the rest of its [`SpentUnits`] 32.
+const MAX_RECORD_RANGE_COUNT: usize = 2_048;
+/// With more accounts the sums are recorded as unknown, and a start takes them from the peers.
+const MAX_RECORD_SUM_COUNT: usize = 4_096;
+
+/// Returns the records of a log in which the first units of each cap are spent. `sums` are those of the landings through
+/// `slot`, in the period from `period_start_s`.
+pub fn create_initial_records(
+    slot: Slot,
+    period_start_s: u64,
+    sums: impl IntoIterator<Item = (Budget, u64)>,
+) -> Vec<LogRecord> {
+    let mut accounts = Accounts::new(0, 3);
+    accounts.sum_position = SumPosition { slot, gap_time_s: period_start_s };
+    for (budget, amount) in sums {
+        if let Some(account) = accounts.open_account(AccountId { period_start_s, cap: budget.to_cap_id() }) {
+            account.spend_units(std::iter::once(0..amount), slot);
+            account.sum = Some(LandedSum { slot, amount });
+        }
+    }
+    accounts.create_records().into_iter().map(LogRecord::Spending).collect()
+}
+
+/// `ranges` are sorted and disjoint within each account, and come with the expiry of their versions.
+pub fn create_spent_records(ranges: impl Iterator<Item = (AccountId, Slot, Units)>) -> Vec<SpendingRecord> {
+    let ranges = ranges.collect_vec();
+    let to_units = |ranges: &[(AccountId, Slot, Units)]| SpentUnits {
+        account: ranges[0].0,
+        expiry_slot: ranges[0].1,
+        ranges: ranges.iter().map(|(_, _, range)| range.clone()).collect(),
+    };
+    let to_record = |chunk: &[(AccountId, Slot, Units)]| {
+        SpendingRecord::Spent(chunk.chunk_by(|left, right| left.0 == right.0).map(to_units).collect())
+    };
+    ranges.chunks(MAX_RECORD_RANGE_COUNT).map(to_record).collect()
+}
+
+impl Accounts {
+    /// Returns records that depend on no earlier one.
+    pub fn create_records(&self) -> Vec<SpendingRecord> {
+        let spent = self.by_id.iter().flat_map(|(&id, account)| {
+            let undecided = account.undecided.as_set();
+            let slot = account.get_spent_slot().max(if undecided.is_empty() { 0 } else { account.reserved_slot });
+            let units = RangeSet::find_common([account.get_spent(), undecided], 1, ALL_UNITS);
+            units.iter().map(|range| (id, slot, range)).collect_vec()
+        });
+        let mut records = create_spent_records(spent);
+        records.push(SpendingRecord::MinPeriod(self.min_period_start_s));
+        records.push(if self.by_id.len() <= MAX_RECORD_SUM_COUNT {
+            SpendingRecord::Sums(self.sum_position, self.by_id.iter().map(|(&id, account)| (id, account.sum)).collect())
+        } else {
+            SpendingRecord::Sums(SumPosition { gap_time_s: self.verified_time_s + 1, ..self.sum_position }, Vec::new())
+        });
+        records
+    }
+
+    /// A replay may restore units that were dropped just before, which the comparison then drops again.
+    pub fn apply_record(&mut self, record: &SpendingRecord) {
+        match record {
+            SpendingRecord::Spent(list) => list.iter().for_each(|units| self.adopt_units(units)),
+            SpendingRecord::MinPeriod(start_s) => self.raise_min_period(*start_s),
+            SpendingRecord::Sums(position, sums) => {
+                self.sum_position = *position;
+                self.by_id.iter_mut().for_each(|(&id, account)| account.sum = sums::create_empty_sum(*position, id));
+                for &(id, sum) in sums {
+                    self.open_account(id).into_iter().for_each(|account| account.sum = sum);
+                }
+            }
+        }
+    }
+
+    fn adopt_units(&mut self, units: &SpentUnits) {
+        if let Some(account) = self.open_account(units.account) {
+            account.spend_units(units.ranges.iter_ranges(), units.expiry_slot);
+        }
+    }
+}
