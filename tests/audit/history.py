@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-UNCERTAIN_PERIOD = "decides the period of"
 
 
 @dataclass
@@ -101,14 +100,8 @@ class Export:
     rows: list[Json]
     error_text: str = ""
 
-    def claims_every_outcome(self) -> bool:
-        """An export without a token filter is complete also if it reports that landings have lost their token.
-
-        An uncertain period excuses nothing, because every copy of an intent from after `since` is later too.
-        """
-        gaps = [gap for gap in self.error_text.splitlines() if UNCERTAIN_PERIOD not in gap]
-        lacks_only_tokens = self.token_name is None and all("knows the token of" in gap for gap in gaps)
-        return self.exit_code == 0 or (self.exit_code == 3 and (not gaps or lacks_only_tokens))
+    def describe_call(self) -> str:
+        return f"started_at={self.started_at}, since={self.since}, token_name={self.token_name}"
 
 
 @dataclass

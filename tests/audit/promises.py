@@ -12,8 +12,6 @@ from history import Exchange, Export, History, Json, Landing, compute_intent_key
 SLOT_TIME_TOLERANCE_S = 0.4
 # The error of cluster time, and the path of a submission that was sent just before a fault ended.
 DEADLINE_TOLERANCE_S = 0.002
-# Cluster time can differ from the audit's clock by this much.
-CLOCK_TOLERANCE_S = 0.05
 DEFAULT_TOKEN_NAME = "testbed"
 EXECUTION_KEYS = {"has_failed", "execution_error", "fee_lamports", "solana_slot"}
 SUBMITTED_KEYS = {"intent_id", "status", "signature", "pinned_slot", "slot", "voters", "conflict"} | EXECUTION_KEYS
@@ -125,7 +123,9 @@ def list_cause_tests(intent: Intent, landing: Landing) -> list[tuple[str, Callab
 
 def check_final_answers(intent: Intent) -> Iterator[Finding]:
     answers = intent.list_final_answers()
-    outcomes = {tuple(answer.response.get(key) for key in ("status", "signature", "slot")) for answer in answers}
+    outcomes = {
+        tuple(answer.response.get(key) for key in ("status", "signature", "slot", "reason")) for answer in answers
+    }
     if len(outcomes) > 1:
         yield "durable_answer", f"outcomes={outcomes}"
     for answer in answers:
@@ -241,6 +241,9 @@ def check_streams(history: History) -> Iterator[Violation]:
     consumed_keys = {
         compute_intent_key(exchange.intent_id) for exchange in history.exchanges if exchange.may_consume_id()
     }
+    reasons = {
+        compute_intent_key(item.intent_id): item.response.get("reason") for item in history.exchanges if item.is_final()
+    }
     for stream_pass in history.stream_passes:
         name, counts = stream_pass.executor, Counter(outcome["intent_key"] for outcome in stream_pass.outcomes)
         for outcome in stream_pass.outcomes:
@@ -249,6 +252,7 @@ def check_streams(history: History) -> Iterator[Violation]:
                 is_true = (key, outcome["signature"], outcome["slot"]) in landings
             else:
                 is_true = key in consumed_keys and key not in landed_keys
+                is_true &= reasons.setdefault(key, outcome.get("reason")) == outcome.get("reason")
             if not is_true:
                 yield Violation("stream_is_true", key, f"executor={name}, outcome={outcome}")
             if counts[key] > 1:
@@ -267,48 +271,60 @@ def list_token_names(intent: Intent, before: float) -> set[str]:
     return {item.token_name or DEFAULT_TOKEN_NAME for item in exchanges}
 
 
-def check_export(export: Export, intents_by_key: dict[str, Intent]) -> Iterator[Violation]:
-    """An export has true rows, and every outcome of its period that was answered before it began."""
-    context = f"started_at={export.started_at}, token_name={export.token_name}"
+def check_export_rows(
+    export: Export, intents_by_key: dict[str, Intent], times_ms: dict[str, int]
+) -> Iterator[Violation]:
+    """`times_ms` has the time that the first export gave each outcome."""
     counts = Counter(row["intent_key"] for row in export.rows)
     for row in export.rows:
-        intent = intents_by_key.get(row["intent_key"])
+        key, time_ms = row["intent_key"], row["time_ms"]
+        intent = intents_by_key.get(key)
         if intent is None:
             is_true = False
         elif row["status"] == "submitted":
-            fields = (row["signature"], row["slot"], row["has_failed"], row["fee_lamports"])
+            fields = (row["signature"], row["slot"], time_ms // 1000, row["has_failed"], row["fee_lamports"])
             is_true = fields in [
-                (item.signature, item.slot, item.has_failed, item.fee_lamports) for item in intent.landings
+                (item.signature, item.slot, intent.history.block_times_s[item.slot], item.has_failed, item.fee_lamports)
+                for item in intent.landings
             ]
-            is_true &= row["token"] is None or row["token"] in list_token_names(intent, math.inf)
         else:
-            is_true = not intent.landings
-        if not is_true or counts[row["intent_key"]] > 1 or export.token_name not in (None, row["token"]):
-            yield Violation("export_is_true", row["intent_key"], f"{context}, row={row}")
+            reasons = {answer.response.get("reason") for answer in intent.list_final_answers()}
+            is_true = not intent.landings and reasons <= {row.get("reason")}
+        if intent is not None:
+            is_true &= row["token"] is None or row["token"] in list_token_names(intent, math.inf)
+            is_true &= row["intent_id"] in (None, intent.exchanges[0].intent_id)
+        is_selected = export.token_name in (None, row["token"]) and time_ms >= int(export.since * 1000)
+        if not is_true or not is_selected or counts[key] > 1 or time_ms != times_ms[key]:
+            yield Violation("export_is_true", key, f"{export.describe_call()}, row={row}")
+
+
+def check_export_completeness(
+    export: Export, intents_by_key: dict[str, Intent], times_ms: dict[str, int]
+) -> Iterator[Violation]:
+    """An export that succeeds has every outcome of its period that was answered before it began."""
+    keys = {row["intent_key"] for row in export.rows}
     for key, intent in intents_by_key.items():
-        if key in counts or min(item.sent_at for item in intent.exchanges) < export.since + CLOCK_TOLERANCE_S:
+        block_times_ms = [1000 * intent.history.block_times_s[landing.slot] for landing in intent.landings]
+        if key in keys or times_ms.get(key, min(block_times_ms, default=0)) < int(export.since * 1000):
             continue
         is_answered = any(item.received_at < export.started_at for item in intent.list_final_answers())
         is_selected = export.token_name is None or list_token_names(intent, export.started_at) == {export.token_name}
         if is_answered and is_selected:
-            yield Violation("export_is_complete", intent.exchanges[0].intent_id, context)
+            yield Violation("export_is_complete", intent.exchanges[0].intent_id, export.describe_call())
 
 
 def check_spending(history: History) -> Iterator[Violation]:
-    """A landing counts if the whole window of its request lies in one period, because it was then signed in that."""
-    executor_count = len(history.executor_names)
-    lamports_by_key = {item.intent_key: item.transfer_lamports for item in history.landings if not item.has_failed}
+    """The timestamp of a landing's pinned block selects its period. No fault excuses a lamport."""
     for cap in history.spending_caps:
+        exchanges = [item for item in history.exchanges if item.request and item.token_name == cap.token_name]
+        keys = {compute_intent_key(exchange.intent_id) for exchange in exchanges}
         totals: Counter[int] = Counter()
-        for exchange in (item for item in history.exchanges if item.request and item.token_name == cap.token_name):
-            period = int((exchange.sent_at - CLOCK_TOLERANCE_S) // cap.period_s)
-            if exchange.get_deadline() + CLOCK_TOLERANCE_S < (period + 1) * cap.period_s:
-                totals[period] += lamports_by_key.get(compute_intent_key(exchange.intent_id), 0)
+        for landing in history.landings:
+            if landing.intent_key in keys and not landing.has_failed:
+                totals[history.block_times_s[landing.pinned_slot] // cap.period_s] += landing.transfer_lamports
         for period, lamports in totals.items():
-            # A lost disk forgets its open reservations, which are at most one cap. A crash forgets nothing.
-            loss_count = sum(lost_at // cap.period_s == period for _, lost_at in history.disk_losses)
-            if lamports * (executor_count // 2 + 1) > cap.lamports * (executor_count + loss_count):
-                yield Violation("spending_cap", "", f"{cap}: {lamports=} landed in {period=} with {loss_count=}")
+            if lamports > cap.lamports:
+                yield Violation("spending_cap", "", f"{cap}: {lamports=} landed in {period=}")
 
 
 CHECKS = [
@@ -337,8 +353,10 @@ def find_violations(history: History) -> list[Violation]:
         key = compute_intent_key(intent_id)
         intents_by_key[key] = intent = Intent(history, exchanges[intent_id], landings.pop(key, []))
         violations += [Violation(promise, intent_id, detail) for check in CHECKS for promise, detail in check(intent)]
+    times_ms = {row["intent_key"]: row["time_ms"] for export in history.exports[::-1] for row in export.rows}
     for export in history.exports:
-        violations += check_export(export, intents_by_key) if export.claims_every_outcome() else []
+        violations += check_export_rows(export, intents_by_key, times_ms)
+        violations += check_export_completeness(export, intents_by_key, times_ms) if export.exit_code == 0 else []
     violations += [Violation("requested_bytes", key, f"no client sent {landings[key]}") for key in landings]
     if any(history.alarm_counts.values()) and not violations:
         violations.append(Violation("alarm_has_a_cause", "", f"alarm_counts={history.alarm_counts}"))

@@ -13,7 +13,6 @@ from pathlib import Path
 
 from audit import Audit
 from dev_cluster import run_cluster
-from history import UNCERTAIN_PERIOD
 from promises import find_violations
 from scenarios import LONG_SCENARIOS, SHORT_SCENARIOS, SOLANA_SCENARIOS, Scenario, cut_all_power, outlast_retention
 
@@ -42,12 +41,7 @@ def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: fl
     audit.repin_intents(ids)
     audit.stream_readers.wait_for_outcomes()
     if audit.history.retention is None:
-        # Once most disks have been replaced, the period of an outcome within 1 s of the bound is uncertain.
-        export = audit.exporter.export_outcomes(loaded_at)
-        is_uncertain = export.exit_code == 3 and all(UNCERTAIN_PERIOD in gap for gap in export.error_text.splitlines())
-        assert export.exit_code == 0 or (is_uncertain and audit.cluster.disk_losses), export.error_text
-        export = audit.exporter.export_outcomes(loaded_at - 2)
-        # Only a lost disk may take a landing's token with it.
+        export = audit.exporter.export_outcomes(since=0)
         assert export.exit_code == 0, f"a healthy cluster's export exited with {export.exit_code}: {export.error_text}"
 
 

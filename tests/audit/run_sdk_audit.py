@@ -107,6 +107,8 @@ def read_signatures(ledger: LedgerRpc, slots: range, signatures_by_key: dict[str
         block = ledger.call_method("getBlock", slot, {"encoding": "base64", "maxSupportedTransactionVersion": 0})
         for entry in block["transactions"]:
             transaction = VersionedTransaction.from_bytes(base64.b64decode(entry["transaction"][0]))
+            if str(transaction.message.account_keys[0]) == ledger.record_payer:
+                continue
             key = bytes(transaction.message.account_keys[-1])[:16].hex()
             signatures_by_key[key].append(str(transaction.signatures[0]))
 

@@ -34,7 +34,7 @@ def create_history() -> History:
     answer |= {"voters": NAMES[:3], "conflict": False}
     answer |= {"has_failed": False, "execution_error": None, "fee_lamports": 5000, "solana_slot": None}
     outcome = {"intent_key": compute_intent_key("x"), "status": "submitted", "signature": "s", "slot": 11}
-    row = outcome | {"has_failed": False, "fee_lamports": 5000, "token": "bot"}
+    row = outcome | {"has_failed": False, "fee_lamports": 5000, "token": "bot", "time_ms": 10_000, "intent_id": "x"}
     return History(
         NAMES,
         [
@@ -44,8 +44,9 @@ def create_history() -> History:
         landings=[Landing(compute_intent_key("x"), "s", 11, 10, "liquidation", transfer_lamports=5, fee_lamports=5000)],
         exports=[Export(15.0, 5.0, "bot", 0, [row])],
         stream_passes=[StreamPass("a", [outcome])],
-        spending_caps=[SpendingCap("bot", 3, period_s=100)],
+        spending_caps=[SpendingCap("bot", 5, period_s=100)],
         slot_end_bounds={slot: (slot - 0.01, slot + 0.01) for slot in range(30)},
+        block_times_s={slot: slot - 1 for slot in range(30)},
     )
 
 
@@ -112,6 +113,15 @@ FALSIFICATIONS: list[tuple[str, Callable[[History], None]]] = [
     ("export_is_true", edit_exported_row(token=None)),
     ("export_is_true", edit_exported_row(status="refused")),
     ("export_is_true", lambda history: history.exports[0].rows.extend(history.exports[0].rows)),
+    ("export_is_true", edit_exported_row(time_ms=11_000)),
+    ("export_is_true", edit_exported_row(intent_id="y")),
+    ("export_is_true", lambda history: vars(history.exports[0]).update(since=10.001)),
+    (
+        "export_is_true",
+        lambda history: history.exports.append(
+            replace(history.exports[0], rows=[history.exports[0].rows[0] | {"time_ms": 10_001}])
+        ),
+    ),
     ("export_is_complete", lambda history: history.exports[0].rows.clear()),
     ("spending_cap", edit_landing(transfer_lamports=6)),
     ("stream_is_true", edit_streamed_outcome(slot=12)),
@@ -153,6 +163,19 @@ def test_final_answer_in_a_one_way_partition_needs_an_earlier_request_at_a_peer(
     history.exchanges.append(replace(history.exchanges[0], executor="b"))
     edit_exchange(2, **peer_fields)(history)
     assert ("minority_is_pending" in {violation.promise for violation in find_violations(history)}) == expected
+
+
+@pytest.mark.parametrize(
+    ("reason", "expected"), [("quorum_timeout", set()), ("stale_pin", {"durable_answer", "stream_is_true"})]
+)
+def test_refusal_has_one_reason(reason: str, expected: set[str]) -> None:
+    history = create_history()
+    history.landings.clear()
+    history.exports.clear()
+    edit_exchange(0, response=REFUSAL, expected=None)(history)
+    edit_exchange(1, response=REFUSAL | {"reason": reason})(history)
+    edit_streamed_outcome(status="refused", reason="quorum_timeout")(history)
+    assert {violation.promise for violation in find_violations(history)} == expected
 
 
 @pytest.mark.parametrize(("intent_id", "expected"), [("@7:y", False), ("@8:y", True), ("y", True)])
