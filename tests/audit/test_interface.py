@@ -168,6 +168,19 @@ def test_minority_answers_pending_after_wait_ms(audit: Audit) -> None:
     assert read_intent(audit, "minority")[1]["status"] == "refused"
 
 
+def test_minority_rejects_a_long_window_with_a_default_pin_and_records_nothing(audit: Audit) -> None:
+    name = audit.names[0]
+    audit.cluster.apply_fault("partition", [name])
+    wait_until(
+        "the loss of the quorum", lambda: not audit.cluster.call_executor(name, "GET", "/v1/status")[1]["has_quorum"]
+    )
+    result = post_intent(audit, "no-quorum", window_ms=10_000)
+    audit.heal_cluster()
+    assert_error(result, 503, "no_quorum")
+    assert_error(read_intent(audit, "no-quorum"), 404, "unknown_intent")
+    assert post_intent(audit, "no-quorum")[1]["status"] == "submitted"
+
+
 def test_executor_that_saw_only_the_block_reports_a_conflict(audit: Audit) -> None:
     audit.cluster.apply_fault("partition", audit.names[:1])
     audit.cluster.wait_until_healthy(audit.names[1:])
