@@ -228,16 +228,18 @@ def clone_across_partition(audit: Audit) -> None:
     audit.cluster.apply_fault("link_partition", clone_side, peers=",".join(original_side))
     clone = audit.cluster.start_clone(cloned, clone_side)
 
-    def has_clone_taken_over() -> bool:
+    def fire_at_both_sides() -> None:
         intent_id = audit.bots.create_id("cloned")
-        for name in (clone, cloned):
-            request = audit.bots.create_request(intent_id, create_memo_action(name), PROBE_WINDOW_MS)
+        for name in (clone, cloned, original_side[0]):
+            request = audit.bots.create_request(intent_id, create_memo_action(name), PROBE_WINDOW_MS, pin_age=None)
             audit.bots.call_intent(name, request, 100)
-        is_clone_ready = audit.cluster.call_executor(clone, "GET", "/v1/status")[1].get("is_ready")
-        return bool(is_clone_ready) and not audit.cluster.is_running(cloned)
+        time.sleep(0.05)
 
-    wait_until("the clone is ready and the original has exited", has_clone_taken_over)
-    audit.bots.probe_executors([clone, *clone_side])
+    # The clone need not become ready, because the other side may remove its two peers from the in-sync set first.
+    last_slot = audit.ledger.newest_slot + 4 * audit.ledger.lifetime_slots
+    while audit.ledger.newest_slot < last_slot:
+        fire_at_both_sides()
+    wait_until("the original exits", lambda: not audit.cluster.is_running(cloned))
 
 
 def rotate_quorums(audit: Audit) -> None:
