@@ -217,8 +217,14 @@ paths:
     post:
       operationId: stopExecutor
       summary: Apply this executor's emergency stop. Scope `admin`.
+      parameters:
+        - name: command_id
+          in: query
+          description: A random number that every call of one stop has, at every executor. Repeat the calls until one is final.
+          schema: { type: integer, minimum: 0 }
       responses:
         "200": { $ref: "#/components/responses/StopState" }
+        "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "500": { $ref: "#/components/responses/Internal" }
@@ -578,11 +584,14 @@ components:
     StopState:
       type: object
       additionalProperties: false
-      required: [executor, is_stopped, quorum_size]
+      required: [executor, is_stopped, quorum_size, is_final]
       properties:
         executor: { type: string }
         is_stopped: { type: boolean }
         quorum_size: { type: integer, minimum: 0 }
+        is_final:
+          type: boolean
+          description: Every member has stored the stop with this `command_id`, and no transaction can land any more.
     OutcomePage:
       type: object
       additionalProperties: false
@@ -753,6 +762,9 @@ components:
         problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         last_alarm: { type: [string, "null"] }
         recovery_wait: { type: [string, "null"] }
+        epoch: { type: integer, minimum: 0 }
+        members: { type: array, items: { type: string } }
+        synced_members: { type: array, items: { type: string } }
         ledger: { $ref: "#/components/schemas/LedgerStatus" }
         configuration: { $ref: "#/components/schemas/Configuration" }
         caps: { type: array, items: { $ref: "#/components/schemas/CapStatus" } }
@@ -793,6 +805,7 @@ components:
         send_failure_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         errors: { type: array, items: { type: string } }
         fee_payer_balances: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+        record_payer_balance: { type: [integer, "null"], minimum: 0 }
     Cluster:
       type: object
       additionalProperties: false

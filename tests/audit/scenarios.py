@@ -336,7 +336,7 @@ def stop_and_lose_disks(audit: Audit) -> None:
     *killed, wiped, rolled_back = audit.choose_executors(4)
     audit.cluster.apply_fault("kill", killed)
     result = subprocess.run([BINARY, "stop", "--data-dir", audit.cluster.directory], capture_output=True, text=True)
-    assert result.returncode == 3, f"a majority, but not every executor, must confirm the stop: result={result}"
+    assert result.returncode == 0, f"the stop must become final without the dead executors: result={result}"
     with audit.record_period("stopped", audit.names):
         audit.restart_executors("kill of two", killed)
         audit.cluster.apply_fault("wipe", [wiped])

@@ -173,7 +173,12 @@ impl ExecutorClient {
 
     /// Applies or lifts this executor's emergency stop.
     pub async fn set_stopped(&self, is_stopped: bool) -> Result<StopState, ApiError> {
-        Ok(self.connect().await?.set_stopped(SetStoppedRequest { is_stopped }).await?.into_inner())
+        self.send_stop_request(SetStoppedRequest { is_stopped, ..SetStoppedRequest::default() }).await
+    }
+
+    /// Like [`Self::set_stopped`], for a stop that should become final or force the recovery.
+    pub async fn send_stop_request(&self, request: SetStoppedRequest) -> Result<StopState, ApiError> {
+        Ok(self.connect().await?.set_stopped(request).await?.into_inner())
     }
 
     /// `cursor` is `"earliest"`, `"latest"`, or the `next_cursor` of a page from this executor.

@@ -32,13 +32,6 @@ impl DiskFiles {
             (store, log_thread.join().expect("opening the log does not panic"))
         });
         let OpenedLog { log, mut records, gap_index, fingerprints } = log?;
-        // The replay takes an overwritten last frame for a torn one.
-        if gap_index.is_none() && log.get_mark() < directory.get_recorded_log_position() {
-            tracing::error!("the log has lost its last records; a cold start now needs every executor");
-            directory.invalidate_location()?;
-        }
-        log.start_witness(gap_index.is_some())?;
-        let has_disk_moved = directory.has_moved();
         // The segments beside a run of another history count only if the log's digest proves them whole.
         let provable = fingerprints.last();
         let has_foreign_run = store.as_ref().is_err_and(StorageError::is_mixed_histories) && provable.is_some();
@@ -46,7 +39,7 @@ impl DiskFiles {
             true => open_store(StoreOptions { rebuilds_foreign_runs: true, ..store_options }),
             false => store,
         })?;
-        let required_proof = provable.filter(|_| has_foreign_run || has_disk_moved);
+        let required_proof = provable.filter(|_| has_foreign_run);
         if let Some(opened) = &store
             && !(check_fingerprints(opened, &fingerprints, &records, gap_index.is_some())?
                 && required_proof.map_or(Ok(true), |fingerprint| opened.is_proven_by(fingerprint))?)
@@ -72,7 +65,6 @@ impl DiskFiles {
         fingerprints.encode_fingerprint(&mut batch);
         log.append_mirrored(&batch);
         log.sync()?;
-        directory.claim_location()?;
         let is_formatted = directory.get_state() == DirectoryState::Formatted;
         let replay = replay_log(records, is_formatted, store.get_count());
         store.import(&replay.outcomes)?;

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossbeam_channel::Sender;
+use quorate_api::proto::SetStoppedRequest;
 use quorate_config::{ClusterVersion, DocumentReceipt, ExecutorConfig, SignedPublicDocument};
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_ledger::Route;
@@ -234,11 +235,14 @@ impl Engine for ExecutorEngine {
         self.node.get_driver().alarms.clear().map_err(io::Error::other)
     }
 
-    fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
-        let result = match is_stopped {
-            true => futures::executor::block_on(self.node.stop(None)).map(drop),
-            false => futures::executor::block_on(self.node.resume()),
-        };
+    fn set_stopped(&self, request: SetStoppedRequest) -> io::Result<bool> {
+        let result = futures::executor::block_on(async {
+            match request {
+                SetStoppedRequest { is_stopped: false, .. } => self.node.resume().await.map(|()| false),
+                SetStoppedRequest { forces_recovery: false, command_id, .. } => self.node.stop(command_id).await,
+                SetStoppedRequest { command_id, .. } => self.node.force_recovery(command_id).await.map(|()| false),
+            }
+        });
         self.state_sender.send_modify(|state| state.is_stopped = self.node.get_driver().disk.stop.is_applied());
         result
     }

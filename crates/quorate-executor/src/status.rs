@@ -9,7 +9,7 @@ use quorate_ledger::{RejectionCause, SendFailure};
 use quorate_membership::MembershipTracker;
 use quorate_spending::CapUsage;
 use quorate_transport::PeerLinks;
-use quorate_types::{ExecutorIndex, FeePayerId, Slot};
+use quorate_types::{ExecutorIndex, ExecutorSet, FeePayerId, Slot};
 use quorate_wire::{HealthStatus, NodeState};
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
@@ -70,6 +70,9 @@ impl StatusSources<'_> {
                 .tracker
                 .get_recovery_wait()
                 .map(|wait| wait.describe(self.config.topology.get_executor_names())),
+            epoch: view.epoch_number,
+            members: self.list_names(view.members),
+            synced_members: self.list_names(view.synced_members),
             disk_free_bytes: disk_space.free_bytes,
             disk_total_bytes: disk_space.total_bytes,
             damaged_outcome_count: (driver.disk.store.count_damaged_records() + self.node.count_inherited_hashes())
@@ -88,6 +91,10 @@ impl StatusSources<'_> {
             .then(|| (self.node.get_timestamp_us() / 1000).saturating_sub(retained_slot_count * settings.slot_ms))
     }
 
+    fn list_names(&self, executors: ExecutorSet) -> Vec<String> {
+        executors.iter().map(|index| self.config.topology.get_executor_names()[index].clone()).collect()
+    }
+
     /// Returns the newest slot that the ledger or any executor has reported.
     fn get_ledger_slot(&self) -> Slot {
         self.node.get_driver().ledger.get_ledger_slot().max(self.state.newest_slot)
@@ -95,7 +102,9 @@ impl StatusSources<'_> {
 
     fn collect_ledger_status(&self) -> LedgerStatus {
         let ledger = &self.node.get_driver().ledger;
-        let report = ledger.get_report();
+        let mut report = ledger.get_report();
+        let record_payer_balance =
+            report.fee_payer_balances.remove(&self.node.get_driver().record_signer.get_address());
         let rejection_counts = RejectionCause::ALL
             .map(|cause| (cause.to_code().to_owned(), report.rejection_counts.get(&cause).copied().unwrap_or(0)));
         let send_failure_counts = SendFailure::ALL
@@ -107,6 +116,7 @@ impl StatusSources<'_> {
             rejection_counts: rejection_counts.into(),
             send_failure_counts: send_failure_counts.into(),
             errors: report.errors.into_values().chain(send_error).collect(),
+            record_payer_balance,
             fee_payer_balances: report
                 .fee_payer_balances
                 .iter()

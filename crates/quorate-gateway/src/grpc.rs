@@ -148,7 +148,7 @@ impl Executor for GrpcService {
     }
 
     async fn set_stopped(&self, request: Request<SetStoppedRequest>) -> Result<Response<StopState>, Status> {
-        let (caller, SetStoppedRequest { is_stopped }) = self.authorize(request, Scope::Admin)?;
-        self.respond(self.service.set_stopped(&caller, is_stopped).await)
+        let (caller, request) = self.authorize(request, Scope::Admin)?;
+        self.respond(self.service.set_stopped(&caller, request).await)
     }
 }

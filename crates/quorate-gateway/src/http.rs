@@ -14,8 +14,8 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{
-    ClearedAlarms, ExecutorStatus, Explanation, FindOutcomesRequest, FoundOutcomes, OutcomePage, StopState,
-    StreamOutcomesRequest,
+    ClearedAlarms, ExecutorStatus, Explanation, FindOutcomesRequest, FoundOutcomes, OutcomePage, SetStoppedRequest,
+    StopState, StreamOutcomesRequest,
 };
 use quorate_api::{ApiError, ErrorCode, parse_intent_json};
 use quorate_config::{DocumentReceipt, Scope, SignedPublicDocument};
@@ -58,8 +58,8 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         .route("/v1/cluster", get(get_cluster).post(offer_document))
         .route("/v1/history", get(get_history))
         .route("/v1/alarms/clear", post(clear_alarms))
-        .route("/v1/stop", post(|context| set_stopped(context, true)))
-        .route("/v1/resume", post(|context| set_stopped(context, false)))
+        .route("/v1/stop", post(|context, parameters| set_stopped(context, parameters, true)))
+        .route("/v1/resume", post(|context, parameters| set_stopped(context, parameters, false)))
         .fallback(async |uri: Uri| {
             HttpError(ErrorCode::UnknownPath.with_message(format_args!("path {:?}", uri.path())))
         })
@@ -289,7 +289,17 @@ async fn clear_alarms(context: RequestContext) -> Result<Json<ClearedAlarms>, Ht
     Ok(Json(service.clear_alarms(&caller).await?))
 }
 
-async fn set_stopped(context: RequestContext, is_stopped: bool) -> Result<Json<StopState>, HttpError> {
+#[derive(Deserialize)]
+struct StopParameters {
+    command_id: Option<u64>,
+}
+
+async fn set_stopped(
+    context: RequestContext,
+    parameters: Parameters<StopParameters>,
+    is_stopped: bool,
+) -> Result<Json<StopState>, HttpError> {
     let (service, caller) = context.authorize(Scope::Admin)?;
-    Ok(Json(service.set_stopped(&caller, is_stopped).await?))
+    let request = SetStoppedRequest { is_stopped, command_id: parameters?.command_id, forces_recovery: false };
+    Ok(Json(service.set_stopped(&caller, request).await?))
 }

@@ -229,6 +229,16 @@ fn add_confidential_metrics(scrape: &Scrape, status: &ExecutorStatus, call_count
     let balances = status.ledger.iter().flat_map(|ledger| &ledger.fee_payer_balances);
     let balances = balances.map(|(address, lamports)| ([address.as_str()], *lamports as f64));
     scrape.add_series("quorate_fee_payer_balance_lamports", "The balance, on Solana.", ["address"], balances);
+    let balance =
+        status.ledger.as_ref().and_then(|ledger| ledger.record_payer_balance).map(|lamports| ([], lamports as f64));
+    scrape.add_series("quorate_record_payer_balance_lamports", "The balance, on Solana.", [], balance.into_iter());
+    let members = status.members.iter().map(|name| ([name.as_str()], f64::from(status.synced_members.contains(name))));
+    scrape.add_series(
+        "quorate_member_synced",
+        "Each member of the in-sync set: 1 if it has every refusal.",
+        ["member"],
+        members,
+    );
 }
 
 #[rustfmt::skip]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
+use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, SetStoppedRequest, StopState, TemporarySigner};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
 use quorate_config::{DocumentReceipt, read_text};
 use quorate_transaction::{RefusalReason, ValidationError};
@@ -192,17 +192,20 @@ impl Service {
     }
 
     /// Takes no blocking permit, so that an emergency stop never waits behind readers.
-    pub async fn set_stopped(&self, caller: &Caller, is_stopped: bool) -> Result<StopState, ApiError> {
+    pub async fn set_stopped(&self, caller: &Caller, request: SetStoppedRequest) -> Result<StopState, ApiError> {
+        let SetStoppedRequest { is_stopped, forces_recovery, .. } = request;
         let engine = self.engine.clone();
-        let result = tokio::task::spawn_blocking(move || engine.set_stopped(is_stopped)).await;
-        result.map_err(|error| ErrorCode::Internal.with_message(error))?.map_err(|error| match error.kind() {
-            std::io::ErrorKind::ResourceBusy => ErrorCode::Recovering.with_message(error),
-            _ => report_disk_error(error),
-        })?;
-        tracing::warn!(token = caller.record.name, is_stopped, "set the emergency stop");
+        let result = tokio::task::spawn_blocking(move || engine.set_stopped(request)).await;
+        let is_final =
+            result.map_err(|error| ErrorCode::Internal.with_message(error))?.map_err(|error| match error.kind() {
+                std::io::ErrorKind::ResourceBusy => ErrorCode::Recovering.with_message(error),
+                _ => report_disk_error(error),
+            })?;
+        tracing::warn!(token = caller.record.name, is_stopped, forces_recovery, "set the emergency stop");
         Ok(StopState {
             executor: self.settings.get_executor_name().to_owned(),
             is_stopped,
+            is_final,
             quorum_size: self.settings.get_quorum_size(),
         })
     }

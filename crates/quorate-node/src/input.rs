@@ -41,8 +41,6 @@ pub enum ShardInput<W> {
     Membership(Box<Membership>),
     /// The log is durable through this ticket.
     Synced(Ticket),
-    /// A start would detect the loss of any record through this ticket, even after a restore of the disk's files.
-    Protected(Ticket),
     Receipt {
         key: IntentKey,
         block: BlockTime,

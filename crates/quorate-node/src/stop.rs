@@ -47,8 +47,8 @@ impl<D: Driver> Node<D> {
     }
 
     /// Stops this executor, and for some seconds lets it become a synced member without a source that has every refusal.
-    pub async fn force_recovery(&self, id: StopId) -> io::Result<()> {
-        self.apply_stop(Some(id)).await?;
+    pub async fn force_recovery(&self, id: Option<StopId>) -> io::Result<()> {
+        self.apply_stop(id).await?;
         self.query_router(|reply| RouterInput::Command(OperatorCommand::Override, reply)).await;
         Ok(())
     }

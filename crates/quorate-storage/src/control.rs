@@ -5,6 +5,8 @@
 //! zeros, and the CRC-32 of all that in the last 4 bytes.
 
 use std::cmp::Ordering;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::{Buf, BufMut};
@@ -121,8 +123,15 @@ impl<const N: usize> ControlFile<N> {
         self.record.values
     }
 
-    /// Durably replaces the values.
+    /// Durably replaces the values. A torn write leaves one copy an update behind, and any older one is a restore.
     pub fn write_values(&mut self, values: [u64; N]) -> Result<()> {
+        // A running process would not notice otherwise that a backup has replaced what it has stored.
+        let (path, mut bytes) = (self.file.get_path(), [0; COPY_BYTES]);
+        let stored = File::open(path).and_then(|file| file.read_exact_at(&mut bytes, 0)).map(|()| bytes);
+        let is_earlier = |stored: ControlRecord<N>| stored.update_count + 1 < self.record.update_count;
+        if stored.is_ok_and(|bytes| ControlRecord::decode(&bytes, self.record.magic).is_ok_and(is_earlier)) {
+            return Err(StorageError::Overwritten { path: path.to_owned() });
+        }
         self.record = ControlRecord { update_count: self.record.update_count + 1, values, ..self.record };
         self.file.write_at(&self.record.encode_file(), 0)?;
         self.file.sync()

@@ -9,13 +9,11 @@ use quorate_types::ExecutorIndex;
 
 use crate::control::ControlFile;
 use crate::error::{DecodeError, IoContext, Result, StorageError};
-use crate::file::{rename_durably, sync_parent};
-use crate::location::LocationState;
+use crate::file::{rename_durably, sync_parent, sync_tree};
 use crate::{log, store};
 
 const IDENTITY_FILE_NAME: &str = "identity";
-pub(crate) const CONTROL_FILE_PATHS: [&str; 3] = [IDENTITY_FILE_NAME, "log/control", "outcomes/control"];
-pub(crate) const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
+const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
 const LEDGER_FILE_NAME: &str = "ledger";
 const LEDGER_MAGIC: [u8; 4] = *b"QRLG";
 
@@ -44,7 +42,6 @@ struct LockedDirectory {
     path: PathBuf,
     /// The low and high halves of the cluster id, the executor index, and 1 if formatted.
     identity: Mutex<ControlFile<4>>,
-    location: LocationState,
     lock: File,
 }
 
@@ -86,7 +83,8 @@ impl DataDirectory {
             sync_parent(&path.canonicalize().add_context("resolve", path)?)?;
         }
         let identity = ControlFile::open(&identity_path, IDENTITY_MAGIC)?;
-        let location = LocationState::read(path)?;
+        // A copy may be in the page cache alone.
+        sync_tree(path)?;
         let [low, high, stored_index, _] = identity.get_values();
         let stored_cluster_id = u128::from(high) << 64 | u128::from(low);
         for (field, expected, actual) in [
@@ -97,8 +95,7 @@ impl DataDirectory {
                 return Err(StorageError::IdentityMismatch { path: path.to_owned(), field, expected, actual });
             }
         }
-        let directory =
-            Self(Arc::new(LockedDirectory { path: path.to_owned(), identity: Mutex::new(identity), location, lock }));
+        let directory = Self(Arc::new(LockedDirectory { path: path.to_owned(), identity: Mutex::new(identity), lock }));
         if directory.get_state() == DirectoryState::Empty {
             directory.restore_corrupt_log()?;
             directory.create_subdirectories()?;
@@ -108,14 +105,6 @@ impl DataDirectory {
 
     pub fn get_path(&self) -> &Path {
         &self.0.path
-    }
-
-    pub(crate) fn get_identity_values(&self) -> [u64; 4] {
-        self.0.identity.lock().get_values()
-    }
-
-    pub(crate) fn get_location_state(&self) -> &LocationState {
-        &self.0.location
     }
 
     /// Returns the genesis hash of the ledger to which the outcomes refer, unless none is stored or the file is corrupt.

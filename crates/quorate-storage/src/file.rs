@@ -86,13 +86,6 @@ impl StorageFile {
         Ok((metadata.len(), metadata.mtime(), metadata.mtime_nsec()))
     }
 
-    /// Durably allocates the first `length` bytes and keeps the file's length, if the file system can and has the space.
-    pub fn try_preallocate(&self, length: u64) -> Result<()> {
-        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
-        unsafe { libc::fallocate(self.file.as_raw_fd(), libc::FALLOC_FL_KEEP_SIZE, 0, length as _) };
-        self.file.sync_all().add_context("sync", &self.path)
-    }
-
     /// Fills `buffer`; a file that ends early and a bad sector are corruption.
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         match self.file.read_exact_at(buffer, offset) {

@@ -7,7 +7,6 @@ mod control;
 mod directory;
 mod error;
 mod file;
-mod location;
 mod log;
 mod state_file;
 mod store;

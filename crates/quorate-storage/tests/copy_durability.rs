@@ -30,7 +30,6 @@ fn start_syncs_a_whole_copy_and_each_restored_file() {
     insert_outcomes(&store, 0..SEGMENT_CAPACITY + 1);
     wait_until(|| store.get_statistics().run_count == 1);
     drop(store);
-    open_directory(&original).claim_location().unwrap();
     let assert_synced = |paths: &[PathBuf]| {
         let synced_paths = std::mem::take(&mut *SYNCED_PATHS.lock());
         paths.iter().for_each(|path| assert!(synced_paths.contains(path), "path={path:?}"));

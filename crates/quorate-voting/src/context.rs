@@ -39,8 +39,6 @@ pub(super) struct SharedState {
     /// False during recovery: the shard then records, but neither sends, votes nor answers.
     pub is_active: bool,
     pub synced_sequence: LogSequence,
-    /// See [`Shard::handle_protected`](super::Shard::handle_protected).
-    pub protected_sequence: LogSequence,
     pub coverage: StoreCoverage,
     /// The block of `coverage.followed_slot`.
     pub followed_block: BlockTime,
@@ -65,7 +63,6 @@ pub(super) struct SharedState {
     /// Expired intents that wait for their turn to ask the peers for closes, and restored ones before their first step.
     pub termination_queue: VecDeque<IntentIndex>,
     pub sync_waiters: VecDeque<(LogSequence, IntentIndex)>,
-    pub protection_waiters: VecDeque<(LogSequence, IntentIndex)>,
     /// Intents whose pinned slot has not arrived.
     pub slot_waiters: Vec<IntentIndex>,
     /// Intents by the followed slot at which they can take a step.
@@ -86,7 +83,6 @@ impl SharedState {
             member_waits: MemberWaits::default(),
             is_active: false,
             synced_sequence: 0,
-            protected_sequence: LogSequence::MAX,
             deferred_landing_count: 0,
             retries: RetryBudget::default(),
             mismatch_until_us: Default::default(),
@@ -101,7 +97,6 @@ impl SharedState {
             build_queue: BuildQueue::default(),
             termination_queue: VecDeque::new(),
             sync_waiters: VecDeque::new(),
-            protection_waiters: VecDeque::new(),
             slot_waiters: Vec::new(),
             block_waiters: BTreeMap::new(),
         }
@@ -290,9 +285,6 @@ impl Context<'_> {
     /// Appends `record`. The intent is advanced again when the record is synced.
     pub fn append_log(&mut self, record: LogRecord) -> LogSequence {
         let sequence = self.effects.log_sequence;
-        if record.is_refusal() && self.shared.protected_sequence < sequence {
-            self.shared.protection_waiters.push_back((sequence, self.index));
-        }
         self.effects.log_records.push(record);
         self.shared.sync_waiters.push_back((sequence, self.index));
         sequence

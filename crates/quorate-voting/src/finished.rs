@@ -108,7 +108,6 @@ impl Finished {
 
     pub fn is_synced(&self, context: &Context) -> bool {
         self.sequence <= context.shared.synced_sequence
-            && (self.outcome.get_signature().is_some() || self.sequence <= context.shared.protected_sequence)
     }
 
     pub fn to_message(&self, context: &Context, is_ingress: bool) -> Message {

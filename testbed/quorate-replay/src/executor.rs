@@ -98,7 +98,6 @@ impl Executor {
         if let Some((_, ticket)) = self.sync.take_if(|(end_us, _)| *end_us <= now_us) {
             driver.synced_ticket.set(ticket);
             self.node.broadcast_input(|| ShardInput::Synced(ticket));
-            self.node.broadcast_input(|| ShardInput::Protected(ticket));
         }
         let mut submissions = driver.submissions.borrow_mut();
         while let Some((_, key, signature)) = submissions.pop_front_if(|copy| copy.0 + RECEIPT_DELAY_US <= now_us) {

@@ -51,10 +51,8 @@ fn start_files(path: &Path) -> anyhow::Result<(DataDirectory, DiskFiles, Replay)
     Ok((directory, files, replay))
 }
 
-/// Also records the location, as the end of a recovery does.
 fn open_files(path: &Path) -> anyhow::Result<(DiskFiles, Replay)> {
-    let (directory, files, replay) = start_files(path)?;
-    directory.record_location()?;
+    let (_, files, replay) = start_files(path)?;
     Ok((files, replay))
 }
 
@@ -70,7 +68,6 @@ fn wait_until(mut predicate: impl FnMut() -> bool) {
 /// The files' names and lengths do not depend on the timing of the background threads.
 fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_watermark: u64) {
     let (directory, DiskFiles { log, store, fingerprints }, _) = start_files(path).unwrap();
-    directory.record_location().unwrap();
     // The log prepares two spare segments, and would write an empty frame during the imports.
     wait_until(|| path.join("log/000000000003.segment").exists());
     drop(log);

@@ -89,10 +89,6 @@ impl Tasks {
                 |space| *disk.space.lock() = space,
             )
         });
-        tasks.spawn("location", Placement::Any, |tasks| {
-            let driver = tasks.node.get_driver();
-            driver.disk.watch_location(&driver.queues)
-        });
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
         tasks.spawn("landing-compare", Placement::Idle, |tasks| {
             block_on(tasks.node.run_landing_comparisons(async |peer| tasks.connect(peer)))
@@ -126,7 +122,6 @@ impl Tasks {
             }
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
                 tasks.early_connections.lock().clear();
-                tasks.node.get_driver().disk.directory.record_location()?;
                 block_on(tasks.node.activate());
                 tracing::info!("recovery is complete");
                 Ok(())

@@ -48,7 +48,7 @@ async fn stop_and_other_tokens_get_through_while_one_token_holds_all_the_connect
         sockets.push(socket);
     }
     assert_eq!(fixture.send_request(Method::POST, "/v1/stop", Some(&token), Vec::new()).await.0, 200);
-    let request = add_token(&token, SetStoppedRequest { is_stopped: false });
+    let request = add_token(&token, SetStoppedRequest::default());
     assert!(!fixture.connect_grpc().await.set_stopped(request).await.unwrap().into_inner().is_stopped);
     assert_eq!(fixture.submit(&create_intent("other")).await.0, 200);
     drop(sockets);

@@ -77,11 +77,7 @@ impl<D: Driver> ShardWorker<D> {
                 self.node.record_refusal();
             }
         }
-        let batch = (driver.append_log(log_records), *log_sequence);
-        self.unsynced_batches.push_back(batch);
-        if log_records.iter().any(LogRecord::is_refusal) {
-            self.unprotected_batches.push_back(batch);
-        }
+        self.unsynced_batches.push_back((driver.append_log(log_records), *log_sequence));
         log_records.clear();
         *log_sequence += 1;
     }

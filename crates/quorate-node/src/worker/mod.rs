@@ -74,15 +74,12 @@ pub struct ShardWorker<D: Driver> {
     outgoing: Vec<RouterInput<D::Waiter>>,
     /// The appended batches that are not durable yet.
     unsynced_batches: VecDeque<(Ticket, LogSequence)>,
-    /// The appended batches with a refusal that are not protected yet.
-    unprotected_batches: VecDeque<(Ticket, LogSequence)>,
     reported_slot: Slot,
 }
 
 impl<D: Driver> ShardWorker<D> {
     pub fn new(node: Arc<Node<D>>, shard_index: usize) -> Self {
-        let mut shard = Shard::new(Arc::clone(&node.cluster), Arc::clone(&node));
-        shard.handle_protected(0);
+        let shard = Shard::new(Arc::clone(&node.cluster), Arc::clone(&node));
         Self {
             shard,
             node,
@@ -96,7 +93,6 @@ impl<D: Driver> ShardWorker<D> {
             earliest_close: None,
             outgoing: Vec::new(),
             unsynced_batches: VecDeque::new(),
-            unprotected_batches: VecDeque::new(),
             reported_slot: 0,
         }
     }
@@ -231,11 +227,6 @@ impl<D: Driver> ShardWorker<D> {
             ShardInput::Synced(ticket) => {
                 while let Some((_, sequence)) = self.unsynced_batches.pop_front_if(|batch| batch.0 <= ticket) {
                     self.shard.handle_synced(sequence);
-                }
-            }
-            ShardInput::Protected(ticket) => {
-                while let Some((_, sequence)) = self.unprotected_batches.pop_front_if(|batch| batch.0 <= ticket) {
-                    self.shard.handle_protected(sequence);
                 }
             }
             ShardInput::Receipt { key, block } => self.shard.handle_receipt(key, block),

@@ -11,7 +11,6 @@ mod salvage;
 mod segments;
 mod threads;
 mod trailer;
-mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -64,7 +63,8 @@ pub struct Log {
     shared: Arc<Shared>,
     writer_thread: Option<JoinHandle<()>>,
     segment_thread: Option<JoinHandle<()>>,
-    directory: DataDirectory,
+    /// It keeps the directory locked.
+    _directory: DataDirectory,
 }
 
 impl Log {
@@ -105,7 +105,7 @@ impl Log {
         let writer_thread = Some(spawn_thread("log-writer", move || thread_shared.run_writer()));
         let thread_shared = Arc::clone(&shared);
         let segment_thread = Some(spawn_thread("log-segments", move || thread_shared.run_segment_manager(files)));
-        Ok((Self { shared, writer_thread, segment_thread, directory: directory.clone() }, replay.records))
+        Ok((Self { shared, writer_thread, segment_thread, _directory: directory.clone() }, replay.records))
     }
 
     /// Queues `batch` without I/O. It is durable once [`LogListener::on_synced`] reports this ticket or a later one,

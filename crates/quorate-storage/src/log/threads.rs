@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -13,7 +13,6 @@ use super::frame::{self, BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader};
 use super::replay::Location;
 use super::segments::{SegmentFiles, Truncation};
 use super::trailer::write_trailer;
-use super::witness::Witness;
 use super::{LogListener, LogOptions, Ticket};
 use crate::error::{Result, StorageError};
 use crate::file::StorageFile;
@@ -106,7 +105,6 @@ pub(super) struct Shared {
     synced_signal: Condvar,
     /// Changes only while `queue` is locked.
     pub synced_position: AtomicU64,
-    pub witness: OnceLock<Witness>,
     /// `None` after a failure.
     listener: Mutex<Option<Box<dyn LogListener>>>,
 }
@@ -122,7 +120,6 @@ impl Shared {
             segment_signal: Condvar::new(),
             synced_signal: Condvar::new(),
             synced_position: AtomicU64::new(position),
-            witness: OnceLock::new(),
             listener: Mutex::new(Some(listener)),
         }
     }
@@ -230,9 +227,7 @@ impl Shared {
                 mirror.copy_from_slice(frame);
                 mirror[..FRAME_HEADER_BYTES].copy_from_slice(&header.encode(location.offset + frame_bytes as u64));
             }
-            file.write_at(copies, location.offset).and_then(|()| file.sync())?;
-            self.witness.get().inspect(|witness| witness.write_position(end_position));
-            Ok(())
+            file.write_at(copies, location.offset).and_then(|()| file.sync())
         });
         match result {
             Ok(()) => self.complete_frame(queue, end_position),

@@ -317,15 +317,6 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.wake_intents(&indexes);
     }
 
-    /// Reports that a start would detect the loss of any append through `sequence`. From the first call on, a refusal counts
-    /// as synced only after that. Nothing else can replace a refusal, whereas the blocks make up for a lost landing.
-    pub fn handle_protected(&mut self, sequence: LogSequence) {
-        self.shared.protected_sequence = sequence;
-        while let Some((_, index)) = self.shared.protection_waiters.pop_front_if(|waiter| waiter.0 <= sequence) {
-            self.wake_intents(&[index]);
-        }
-    }
-
     /// Completes a [`Lookup::Deferred`].
     pub fn handle_lookup(&mut self, key: IntentKey, stored: Option<Outcome>) {
         self.update_by_key(key, |intent, context| intent.handle_lookup(context, stored));

@@ -7,8 +7,7 @@ pub type Ticket = u64;
 
 /// Appends records in order, and syncs them in the background.
 pub trait Log {
-    /// Starts to write `records`. Every shard gets `ShardInput::Synced` once they are durable, and then
-    /// `ShardInput::Protected` if they include a refusal.
+    /// Starts to write `records`. Every shard gets `ShardInput::Synced` once they are durable.
     fn append_log(&self, records: &[LogRecord]) -> Ticket;
 
     fn get_log_end(&self) -> Ticket;

@@ -69,6 +69,13 @@ impl ClientArguments {
         }
     }
 
+    /// Prints an intermediate result. It goes to standard error if the standard output is one JSON value, or is not writable.
+    pub fn print_progress(&self, text: &impl Display) {
+        if self.json || super::output::print_line(text).is_err() {
+            _ = writeln!(std::io::stderr(), "{text}");
+        }
+    }
+
     pub fn print_result(&self, text: &impl Display, json: &impl serde::Serialize) -> anyhow::Result<()> {
         let output = if self.json { serde_json::to_string_pretty(json)? } else { text.to_string() };
         super::output::print_line(output)

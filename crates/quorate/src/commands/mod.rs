@@ -15,6 +15,7 @@ mod key_source;
 mod migrate;
 mod outcomes;
 mod output;
+mod recover;
 mod replace;
 mod settle;
 mod status;
@@ -47,10 +48,12 @@ pub enum Command {
     /// Exports outcomes as JSON lines or CSV. Exits with 3 if the export may be incomplete, and with 4 if an id of
     /// --ids has no outcome.
     Outcomes(outcomes::Arguments),
-    /// Applies the emergency stop on all executors. Exits with 3 if only a majority confirmed.
-    Stop(client_arguments::ClientArguments),
+    /// Applies the emergency stop on all executors, and waits until nothing can land. Exits with 3 if that takes too long.
+    Stop(stop::Arguments),
     /// Lifts the emergency stop on all executors. Exits with 3 if only a majority confirmed.
     Resume(client_arguments::ClientArguments),
+    /// Starts the reachable executors, stopped, although no member with every refusal is left. It can lose refusals.
+    Recover(recover::Arguments),
     /// Clears the alarms of all executors. Exits with 1 unless all confirmed.
     ClearAlarms(client_arguments::ClientArguments),
     /// Creates a deployment's configuration, keys and data directories.
@@ -89,8 +92,9 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::Outcomes(arguments) => outcomes::run(arguments),
-            Self::Stop(arguments) => stop::run(arguments, true),
-            Self::Resume(arguments) => stop::run(arguments, false),
+            Self::Stop(arguments) => stop::run_stop(arguments),
+            Self::Resume(arguments) => stop::run_resume(arguments),
+            Self::Recover(arguments) => recover::run(arguments),
             Self::ClearAlarms(arguments) => clear_alarms::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Apply(arguments) => apply::run(arguments),

@@ -24,7 +24,7 @@ pub(crate) use export_unlisted::check_unlisted_outcomes;
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;
-pub use stop::StopReport;
+pub use stop::{StopCommand, StopReport};
 
 use quorate_client::ExecutorClient;
 
@@ -51,7 +51,7 @@ async fn call_with_timeout<T>(
     tokio::time::timeout(timeout, call(executor)).await.unwrap_or_else(report_timeout)
 }
 
-async fn call_all<T>(
+pub async fn call_all<T>(
     executors: &[ExecutorClient],
     call: impl AsyncFn(&ExecutorClient) -> Result<T, ApiError>,
 ) -> (Vec<T>, Vec<ExecutorFailure>) {

@@ -171,6 +171,12 @@ fn list_configuration(status: &ExecutorStatus) -> Vec<String> {
     keys.chain(strategies).chain(hashes).chain(limits).collect()
 }
 
+fn list_members(status: &ExecutorStatus) -> Vec<String> {
+    let describe =
+        |name: &String| format!("{name}{}", if status.synced_members.contains(name) { "" } else { " (not synced)" });
+    vec![format!("{}\t{}", status.epoch, Vec::from_iter(status.members.iter().map(describe)).join(", "))]
+}
+
 fn list_caps(status: &ExecutorStatus) -> Vec<String> {
     let format_cap = |CapStatus { name, maximum, spent, reserved, period_end_s }: &CapStatus| {
         format!("{name}\t{spent}\t{reserved}\t{maximum}\t{period_end_s}")
@@ -217,6 +223,7 @@ impl fmt::Display for ClusterStatus {
         write_table(formatter, header, self.list_executor_rows())?;
         let header = "EXECUTORS\tCAP\tSPENT\tRESERVED\tMAXIMUM\tPERIOD ENDS, UNIX TIME";
         write_table(formatter, header, self.group_executors(list_caps))?;
+        write_table(formatter, "EXECUTORS\tEPOCH\tMEMBERS", self.group_executors(list_members))?;
         write_table(formatter, "EXECUTORS\tCONFIGURATION", self.group_executors(list_configuration))?;
         let header = "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR";
         write_table(formatter, header, self.list_link_rows())?;

@@ -1,12 +1,18 @@
 //! The emergency stop on all executors: `quorate stop` and `quorate resume`.
 
 use std::fmt;
+use std::time::Duration;
 
-use quorate_api::ErrorCode;
+use quorate_api::proto::{SetStoppedRequest, StopState};
+use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 
-use super::{ExecutorFailure, STOP_TIMEOUT, call_all_with_timeout, find_unlisted_executors, write_failures};
+use super::{
+    ExecutorFailure, STOP_TIMEOUT, call_all_with_timeout, call_with_timeout, find_unlisted_executors, write_failures,
+};
 use quorate_client::ExecutorClient;
+
+const REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct StopReport {
@@ -14,23 +20,51 @@ pub struct StopReport {
     pub is_stopped: bool,
     /// A majority confirmed. After a stop the others cannot form a quorum; after a resume these can.
     pub is_effective: bool,
+    /// Every member has stored the stop, and nothing lands any more.
+    pub is_final: bool,
     pub confirmed_by: Vec<String>,
     pub failures: Vec<ExecutorFailure>,
 }
 
-impl StopReport {
-    /// An executor that rejects the token is called through those of `fallbacks` that have its name, in their order.
-    pub async fn apply(executors: &[ExecutorClient], fallbacks: &[ExecutorClient], is_stopped: bool) -> Self {
-        let set_stopped = async |executor: &ExecutorClient| {
-            let mut result = executor.set_stopped(is_stopped).await;
-            for fallback in fallbacks.iter().filter(|fallback| fallback.get_name() == executor.get_name()) {
-                if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::Unauthenticated)) {
-                    result = fallback.set_stopped(is_stopped).await;
-                }
+/// The calls of one operator's command.
+pub struct StopCommand {
+    pub executors: Vec<ExecutorClient>,
+    /// An executor that rejects the token is called through those of these that have its name, in their order.
+    pub fallbacks: Vec<ExecutorClient>,
+    pub request: SetStoppedRequest,
+}
+
+impl StopCommand {
+    async fn call_executor(&self, executor: &ExecutorClient) -> Result<StopState, ApiError> {
+        let mut result = executor.send_stop_request(self.request).await;
+        for fallback in self.fallbacks.iter().filter(|fallback| fallback.get_name() == executor.get_name()) {
+            if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::Unauthenticated)) {
+                result = fallback.send_stop_request(self.request).await;
             }
-            result
+        }
+        result
+    }
+
+    /// Repeats the call at each executor until `is_done` holds for a reply. Returns false if none has after `timeout`.
+    pub async fn repeat_until(
+        &self,
+        timeout: Duration,
+        is_done: impl AsyncFn(&ExecutorClient, StopState) -> bool,
+    ) -> bool {
+        let call = async |executor: &ExecutorClient| Ok(is_done(executor, self.call_executor(executor).await?).await);
+        let repeat_call = async |executor| {
+            while !call_with_timeout(executor, STOP_TIMEOUT, &call).await.unwrap_or(false) {
+                tokio::time::sleep(REPEAT_INTERVAL).await;
+            }
         };
-        let (states, mut failures) = call_all_with_timeout(executors, STOP_TIMEOUT, set_stopped).await;
+        let calls = self.executors.iter().map(|executor| Box::pin(repeat_call(executor)));
+        tokio::time::timeout(timeout, futures::future::select_all(calls)).await.is_ok()
+    }
+
+    pub async fn apply(&self) -> StopReport {
+        let call = async |executor: &ExecutorClient| self.call_executor(executor).await;
+        let (states, mut failures) = call_all_with_timeout(&self.executors, STOP_TIMEOUT, call).await;
+        let is_final = states.iter().any(|state| state.is_final);
         let quorum_size = states.first().map(|state| state.quorum_size);
         let mut confirmed_by: Vec<String> = states.into_iter().map(|state| state.executor).collect();
         // Two endpoints of a wrong configuration may reach one executor.
@@ -38,7 +72,7 @@ impl StopReport {
         confirmed_by.dedup();
         let is_effective = quorum_size.is_some_and(|size| confirmed_by.len() >= size as usize);
         failures.extend(find_unlisted_executors(confirmed_by.len(), &failures, quorum_size.unwrap_or(0)));
-        Self { is_stopped, is_effective, confirmed_by, failures }
+        StopReport { is_stopped: self.request.is_stopped, is_effective, is_final, confirmed_by, failures }
     }
 }
 

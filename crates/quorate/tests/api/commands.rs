@@ -1,6 +1,7 @@
 //! `submit`, `status`, `explain`, `settle`, `stop` and `resume`.
 
-use quorate::reports::{ClearReport, ClusterStatus, StopReport};
+use quorate::reports::{ClearReport, ClusterStatus, StopCommand};
+use quorate_api::proto::SetStoppedRequest;
 use quorate_client::{ClientOptions, ExecutorClient};
 use quorate_cluster::FaultKind;
 use serde_json::{Value, json};
@@ -54,7 +55,7 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
     let cluster = TestCluster::start().await;
     assert_eq!(cluster.run_command(&["stop"]).0, 0);
     let fault_id = cluster.apply_fault(FaultKind::Kill, "us-east-1");
-    assert_eq!(cluster.run_command(&["stop"]).0, 3);
+    assert_eq!(cluster.run_command(&["stop"]).0, 0, "the silent member is removed");
     cluster.cluster.undo_fault(fault_id).unwrap();
     cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
     assert_eq!(cluster.get(0, "/v1/status").await.1["is_stopped"], true);
@@ -66,7 +67,9 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
 
     let options = ClientOptions::from_config(&cluster.cluster.get_client_config(0).unwrap()).unwrap();
     let three_executors = &ExecutorClient::list_from_options(&options).unwrap()[..3];
-    let failures = StopReport::apply(three_executors, &[], true).await.failures;
+    let request = SetStoppedRequest { is_stopped: true, ..SetStoppedRequest::default() };
+    let command = StopCommand { executors: three_executors.to_vec(), fallbacks: Vec::new(), request };
+    let failures = command.apply().await.failures;
     assert!(failures.iter().any(|failure| failure.message.contains("3 of the cluster's 5")), "{failures:?}");
     assert_eq!(ClearReport::apply(three_executors).await.failures, failures);
     assert_eq!(ClusterStatus::collect(three_executors).await.failures.len(), 2);

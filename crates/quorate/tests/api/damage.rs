@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use quorate_api::Intent;
@@ -84,7 +84,6 @@ async fn three_flipped_bits_are_repaired_at_a_cold_start_and_while_running() {
     assert_eq!(cluster.submit(0, &create_intent("new", 0)).await["status"], "submitted");
 }
 
-/// The peers have seen the progress record in that frame, whose loss looks like a stale disk.
 #[tokio::test]
 async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_logs() {
     let cluster = TestCluster::start().await;
@@ -111,7 +110,7 @@ async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_log
     assert_eq!(cluster.submit(0, &create_intent("new", 1)).await["status"], "submitted");
 }
 
-/// Two executors stay down, so the others start only if none counts as moved or damaged.
+/// Two executors stay down, so the others start only if none counts as damaged.
 #[tokio::test]
 async fn cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_the_last_log_write() {
     let cluster = TestCluster::start().await;
@@ -144,119 +143,13 @@ async fn cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_t
     wait_until(async || cluster.get(0, "/v1/intents/late?wait_ms=100").await.1["status"] == "refused").await;
 }
 
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
-}
-
-/// As after a rollback of the block device, every inode stays and `location` matches them.
-#[tokio::test]
-async fn executor_whose_disk_is_rolled_back_without_a_trace_waits_for_the_holders_of_a_refusal() {
-    let cluster = TestCluster::start().await;
-    let executors = &cluster.description.executors;
-    let kill_executors = |indexes: Range<usize>| {
-        let targets = executors[indexes].iter().map(|executor| executor.name.clone()).collect();
-        cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap()
-    };
-    let first_outage = kill_executors(3..EXECUTOR_COUNT);
-    let list_history = || ["log", "outcomes"].map(|name| list_files(&executors[0].data_dir.join(name))).concat();
-    let pause = cluster.apply_fault(FaultKind::Pause, &executors[0].name);
-    let snapshot = Vec::from_iter(list_history().into_iter().filter_map(|path| Some((fs::read(&path).ok()?, path))));
-    cluster.cluster.undo_fault(pause).unwrap();
-    let late_intent = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 0) };
-    assert_eq!(cluster.submit(0, &late_intent).await["status"], "refused");
-    let [own_outage, holder_outage] = [0..1, 1..3].map(kill_executors);
-    for path in list_history().into_iter().filter(|path| snapshot.iter().all(|(_, kept)| kept != path)) {
-        fs::remove_file(path).unwrap();
-    }
-    for (bytes, path) in &snapshot {
-        let file = File::options().write(true).create(true).truncate(false).open(path).unwrap();
-        file.write_all_at(bytes, 0).unwrap();
-        if file.metadata().unwrap().len() > bytes.len() as u64 {
-            file.set_len(bytes.len() as u64).unwrap();
-        }
-    }
-    let log_length = fs::read_to_string(&executors[0].log).unwrap().len();
-    let has_logged = |text: &str| fs::read_to_string(&executors[0].log).unwrap()[log_length..].contains(text);
-    [first_outage, own_outage].into_iter().for_each(|outage| cluster.cluster.undo_fault(outage).unwrap());
-    wait_until(async || has_logged("is a copy or may be stale") || has_logged("recovery is complete")).await;
-    assert!(!has_logged("recovery is complete"), "the rollback goes undetected");
-    cluster.cluster.undo_fault(holder_outage).unwrap();
-    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
-    assert_eq!(cluster.submit(3, &create_intent("late", 0)).await["status"], "refused");
-}
-
-/// A snapshot that lacks the refusal then has an earlier `location`, which shows its restore whenever the crash comes.
-#[tokio::test]
-async fn refusal_waits_for_a_renewal_of_the_location() {
-    let cluster = TestCluster::start().await;
-    let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
-    cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
-    let executor = &cluster.description.executors[1];
-    // A directory with the name of the temporary file makes every renewal fail.
-    let (path, blocking_path) = (executor.data_dir.join("location"), executor.data_dir.join("location.tmp"));
-    wait_until(async || fs::create_dir(&blocking_path).is_ok()).await;
-    let snapshot = fs::read(&path).unwrap();
-    let settle = async || cluster.post(0, "/v1/settlements/unused?wait_ms=1000").await.1["status"].take();
-    wait_until(async || {
-        settle().await.is_string() && fs::read_to_string(&executor.log).unwrap().contains("cannot renew")
-    })
-    .await;
-    assert_eq!(settle().await, "pending");
-    fs::remove_dir(&blocking_path).unwrap();
-    wait_until(async || settle().await == "refused").await;
-    assert!(fs::read(&path).unwrap() != snapshot);
-    // A full disk must not prevent a stop.
-    wait_until(async || fs::create_dir(&blocking_path).is_ok()).await;
-    assert_eq!(cluster.post(1, "/v1/stop").await.0, 200);
-}
-
-#[tokio::test]
-async fn idle_executor_renews_its_location() {
-    let cluster = TestCluster::start().await;
-    let path = cluster.description.executors[0].data_dir.join("location");
-    let snapshot = fs::read(&path).unwrap();
-    wait_until(async || fs::read(&path).unwrap() != snapshot).await;
-}
-
-/// Executor 1 could lose its close unnoticed, to a power loss and a restore. See `bug-refusal-precedes-renewal.md`.
-#[tokio::test]
-#[should_panic(expected = "the stream has a refusal that no call can get")]
-async fn known_issue_outcome_stream_waits_for_the_renewals_of_a_refusal() {
-    let cluster = TestCluster::start().await;
-    let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
-    cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
-    wait_until(async || fs::create_dir(cluster.description.executors[1].data_dir.join("location.tmp")).is_ok()).await;
-    wait_until(async || {
-        let status = cluster.post(0, "/v1/settlements/unused?wait_ms=1000").await.1["status"].take();
-        let page = cluster.get(0, "/v1/outcomes?cursor=earliest").await.1;
-        assert!(page["outcomes"][0]["status"] != "refused", "the stream has a refusal that no call can get");
-        status == "refused"
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn executor_exits_when_a_refusal_keeps_waiting_for_a_renewal() {
-    let cluster = TestCluster::start().await;
-    let executor = &cluster.description.executors[1];
-    wait_until(async || fs::create_dir(executor.data_dir.join("location.tmp")).is_ok()).await;
-    // The other executors could refuse the id without this one.
-    cluster.post(1, "/v1/settlements/unused?wait_ms=0").await;
-    assert_eq!(cluster.post(0, "/v1/settlements/unused?wait_ms=30000").await.1["status"], "refused");
-    wait_until(async || fs::read_to_string(&executor.log).unwrap().contains("timed out waiting for a renewal")).await;
-}
-
 #[tokio::test]
 async fn executor_exits_when_a_backup_is_copied_over_it() {
     let cluster = TestCluster::start().await;
     let executor = &cluster.description.executors[0];
-    let path = executor.data_dir.join("location");
+    let path = executor.data_dir.join("log/control");
     let backup = fs::read(&path).unwrap();
-    let late_intent = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 0) };
-    assert_eq!(cluster.submit(0, &late_intent).await["status"], "refused");
-    wait_until(async || fs::read(&path).unwrap() != backup).await;
-    // No file is truncated. A renewal in progress replaces what one attempt writes.
+    // No file is truncated. A write in progress replaces what one attempt writes.
     let restore_backup = || File::options().write(true).open(&path).unwrap().write_all_at(&backup, 0).unwrap();
     wait_until(async || {
         restore_backup();

@@ -5,6 +5,7 @@ mod cluster;
 mod commands;
 mod damage;
 mod documents;
+mod epochs;
 mod exports;
 mod failover;
 mod faults;

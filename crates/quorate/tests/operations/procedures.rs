@@ -219,7 +219,7 @@ async fn emergency_stop_holds_across_a_restart_and_a_missed_executor() {
     // A trigger that is still inside its window at the resume may then land, so the bot stops before it.
     let bot = Bot::start("bot", deployment.load_client_options("bot")).await;
     deployment.kill_executor(4);
-    assert!(deployment.run_quorate_expecting(3, "stop").starts_with("stopped"));
+    assert!(deployment.run_quorate("stop").starts_with("stopped"));
     let stopped_at_ms = create_intent("", 0).triggered_at_ms;
 
     // One executor restarts with the stop on its disk, and one never received it and adopts it.

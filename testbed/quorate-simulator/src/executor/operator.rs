@@ -41,7 +41,7 @@ impl Process {
     }
 
     pub(super) fn force_recovery(&self, id: StopId) {
-        self.spawn(async move |node| node.force_recovery(id).await.expect("the simulated stop cannot fail"));
+        self.spawn(async move |node| node.force_recovery(Some(id)).await.expect("the simulated stop cannot fail"));
     }
 
     /// Loads the fee payers that the conditions configure, as a reload of the configuration does.

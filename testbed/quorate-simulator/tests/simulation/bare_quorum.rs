@@ -23,7 +23,6 @@ fn refusal_is_answered_without_the_ledger_once_the_silent_members_are_removed() 
     finish_run(&mut world);
 }
 
-/// A power loss erases the witness, as the reboot after a rollback does.
 #[test]
 fn intent_lands_after_a_power_loss() {
     let mut world = start_bare_quorum();

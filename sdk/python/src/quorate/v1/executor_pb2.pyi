@@ -169,7 +169,11 @@ class ClearAlarmsRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class SetStoppedRequest(_message.Message):
-    __slots__ = ("is_stopped",)
+    __slots__ = ("is_stopped", "command_id", "forces_recovery")
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
+    COMMAND_ID_FIELD_NUMBER: _ClassVar[int]
+    FORCES_RECOVERY_FIELD_NUMBER: _ClassVar[int]
     is_stopped: bool
-    def __init__(self, is_stopped: bool = ...) -> None: ...
+    command_id: int
+    forces_recovery: bool
+    def __init__(self, is_stopped: bool = ..., command_id: _Optional[int] = ..., forces_recovery: bool = ...) -> None: ...

@@ -6,7 +6,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "recovery_wait", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count", "refilled_periods")
+    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "recovery_wait", "epoch", "members", "synced_members", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count", "refilled_periods")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -52,6 +52,9 @@ class ExecutorStatus(_message.Message):
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
     LAST_ALARM_FIELD_NUMBER: _ClassVar[int]
     RECOVERY_WAIT_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    SYNCED_MEMBERS_FIELD_NUMBER: _ClassVar[int]
     LEDGER_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_FIELD_NUMBER: _ClassVar[int]
     FAILED_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +99,9 @@ class ExecutorStatus(_message.Message):
     problems: _containers.RepeatedCompositeFieldContainer[Problem]
     last_alarm: str
     recovery_wait: str
+    epoch: int
+    members: _containers.RepeatedScalarFieldContainer[str]
+    synced_members: _containers.RepeatedScalarFieldContainer[str]
     ledger: LedgerStatus
     configuration: Configuration
     failed_count: int
@@ -109,7 +115,7 @@ class ExecutorStatus(_message.Message):
     disk_total_bytes: int
     damaged_outcome_count: int
     refilled_periods: _containers.RepeatedCompositeFieldContainer[Period]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: bool = ..., is_stopped: bool = ..., has_quorum: bool = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., refilled_periods: _Optional[_Iterable[_Union[Period, _Mapping]]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: bool = ..., is_stopped: bool = ..., has_quorum: bool = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., epoch: _Optional[int] = ..., members: _Optional[_Iterable[str]] = ..., synced_members: _Optional[_Iterable[str]] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., refilled_periods: _Optional[_Iterable[_Union[Period, _Mapping]]] = ...) -> None: ...
 
 class Period(_message.Message):
     __slots__ = ("since_ms", "until_ms")
@@ -144,7 +150,7 @@ class Problem(_message.Message):
     def __init__(self, code: _Optional[str] = ..., description: _Optional[str] = ..., executors: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class LedgerStatus(_message.Message):
-    __slots__ = ("feed_lag_slots", "follower_lag_slots", "rejection_counts", "send_failure_counts", "errors", "fee_payer_balances")
+    __slots__ = ("feed_lag_slots", "follower_lag_slots", "rejection_counts", "send_failure_counts", "errors", "fee_payer_balances", "record_payer_balance")
     class RejectionCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -172,13 +178,15 @@ class LedgerStatus(_message.Message):
     SEND_FAILURE_COUNTS_FIELD_NUMBER: _ClassVar[int]
     ERRORS_FIELD_NUMBER: _ClassVar[int]
     FEE_PAYER_BALANCES_FIELD_NUMBER: _ClassVar[int]
+    RECORD_PAYER_BALANCE_FIELD_NUMBER: _ClassVar[int]
     feed_lag_slots: int
     follower_lag_slots: int
     rejection_counts: _containers.ScalarMap[str, int]
     send_failure_counts: _containers.ScalarMap[str, int]
     errors: _containers.RepeatedScalarFieldContainer[str]
     fee_payer_balances: _containers.ScalarMap[str, int]
-    def __init__(self, feed_lag_slots: _Optional[int] = ..., follower_lag_slots: _Optional[int] = ..., rejection_counts: _Optional[_Mapping[str, int]] = ..., send_failure_counts: _Optional[_Mapping[str, int]] = ..., errors: _Optional[_Iterable[str]] = ..., fee_payer_balances: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    record_payer_balance: int
+    def __init__(self, feed_lag_slots: _Optional[int] = ..., follower_lag_slots: _Optional[int] = ..., rejection_counts: _Optional[_Mapping[str, int]] = ..., send_failure_counts: _Optional[_Mapping[str, int]] = ..., errors: _Optional[_Iterable[str]] = ..., fee_payer_balances: _Optional[_Mapping[str, int]] = ..., record_payer_balance: _Optional[int] = ...) -> None: ...
 
 class Configuration(_message.Message):
     __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error", "tokens_hash", "document", "cluster_version", "fee_payers", "transaction_limits")
@@ -382,14 +390,16 @@ class FoundOutcomes(_message.Message):
     def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., outside_retention_ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class StopState(_message.Message):
-    __slots__ = ("executor", "is_stopped", "quorum_size")
+    __slots__ = ("executor", "is_stopped", "quorum_size", "is_final")
     EXECUTOR_FIELD_NUMBER: _ClassVar[int]
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     QUORUM_SIZE_FIELD_NUMBER: _ClassVar[int]
+    IS_FINAL_FIELD_NUMBER: _ClassVar[int]
     executor: str
     is_stopped: bool
     quorum_size: int
-    def __init__(self, executor: _Optional[str] = ..., is_stopped: bool = ..., quorum_size: _Optional[int] = ...) -> None: ...
+    is_final: bool
+    def __init__(self, executor: _Optional[str] = ..., is_stopped: bool = ..., quorum_size: _Optional[int] = ..., is_final: bool = ...) -> None: ...
 
 class ClearedAlarms(_message.Message):
     __slots__ = ("executor", "alarm_count", "quorum_size")
