@@ -889,6 +889,9 @@ components:
       required: [time_ms, submitted_count, refusal_counts, answer_counts]
       properties:
         time_ms: { type: integer, minimum: 0 }
+        is_current:
+          description: False while the executor recovers, or lacks a quorum or the ledger, and so counts outcomes late or never.
+          type: boolean
         submitted_count: { type: integer, minimum: 0 }
         refusal_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         failed_count: { type: integer, minimum: 0 }

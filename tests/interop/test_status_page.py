@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from conftest import Cluster, get_binary_path
-from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
+from playwright.sync_api import Browser, BrowserType, Error, Locator, Page, Route, expect, sync_playwright
 
 TIMEOUT_S = 30
 MEMO_PROGRAM = "MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr"
@@ -27,13 +27,23 @@ MARKUP_ID = '<img src=x onerror="document.title=1">/../a?b#c&%41 é'
 expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
+def find_program(name: str) -> str:
+    path = shutil.which(name)
+    if path is None:
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(f"{name} is not on PATH")
+    return path
+
+
+def launch_browser(browser_type: BrowserType, environment: dict[str, str]) -> Browser:
+    path = find_program(os.environ.get("CHROMIUM_BINARY", "chromium"))
+    arguments = ["--disable-quic", "--no-proxy-server"]
+    return browser_type.launch(executable_path=path, args=arguments, env={**os.environ, **environment})
+
+
 @pytest.fixture(scope="module")
 def browser() -> Iterator[Browser]:
-    executable_path = shutil.which(os.environ.get("CHROMIUM_BINARY", "chromium"))
-    if executable_path is None:
-        (pytest.fail if os.environ.get("CI") else pytest.skip)("chromium is not on PATH; set CHROMIUM_BINARY")
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable_path, args=["--disable-quic", "--no-proxy-server"])
+        yield launch_browser(playwright.chromium, {})
 
 
 @pytest.fixture
@@ -125,7 +135,7 @@ def test_page_shows_regions_rate_latency_and_refusals(page: Page, cluster: Clust
     repeat_until(
         lambda intent_id: cluster.submit_intent({"intent_id": intent_id, "action": MEMO_ACTION, "window_ms": 1500}),
         lambda: (
-            find_figure(page, "Submitted/s").inner_text()[0] in "123456789"
+            find_figure(page, "submitted/s").inner_text()[0] in "123456789"
             and find_figure(page, "Answer p99").inner_text().startswith("≤")
         ),
     )
@@ -212,6 +222,70 @@ def test_catch_up_after_a_pause_is_no_peak_of_the_rate(page: Page) -> None:
     assert [interval["submittedPerS"] for interval in page.evaluate(script, samples)] == [100] * 3
 
 
+def test_time_without_a_quorum_and_its_catch_up_are_a_gap_of_the_rate(page: Page) -> None:
+    totals = [0, 10, 10, 10, 10, 126, 130, 140, 150]
+    counts = {"failed_count": 0, "submitted_count": 0, "answer_counts": []}
+    samples = [
+        {"time_ms": index * 1000, "is_current": index not in (2, 3, 4), "refusal_counts": {"a": total}, **counts}
+        for index, total in enumerate(totals)
+    ]
+    script = "async samples => (await import('/assets/samples.js')).measureIntervals(samples, [])"
+    assert [interval.get("refusedPerS") for interval in page.evaluate(script, samples)] == [10, *[None] * 6, 10]
+
+
+def test_partitioned_executor_shows_no_rate_of_the_cluster(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    expect(find_figure(page, "refused/s")).to_have_text("0")
+    run_quorate(cluster, "fault", "partition", "us-east-1")
+    expect(find_figure(page, "refused/s")).to_have_text("\N{EN DASH}")
+    expect(page.locator("#scope")).to_contain_text("It does not reach 4 of the 5 executors. Nothing can land if those")
+    run_quorate(cluster, "heal")
+    expect(find_figure(page, "refused/s")).to_have_text("0")
+
+
+def test_delayed_executor_names_itself_and_its_verdict_agrees_with_what_lands(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    run_quorate(cluster, "fault", "delay", "us-east-1", "--delay-ms=200")
+    expect(page.get_by_label("Problems")).to_contain_text("overloaded on us-east-1. ")
+    expect(page.locator("#regions .ok")).to_have_text(["active"] * 4)
+    expect(page.locator("#scope")).to_contain_text("would land.")
+    answer = cluster.submit_intent({"intent_id": "delayed", "action": MEMO_ACTION, "window_ms": 1500})
+    assert answer["status"] == "submitted"
+    run_quorate(cluster, "heal")
+    run_quorate(cluster, "fault", "delay", "us-east-1", "--delay-ms=400")
+    expect(page.locator("#scope")).to_contain_text("would not land. The other executors have a quorum without it.")
+    run_quorate(cluster, "heal")
+    expect(page.get_by_role("status")).to_have_text("Serving")
+
+
+def test_remote_executor_names_the_divergent_one_and_its_field(browser: Browser, cluster: Cluster) -> None:
+    with browser.new_page() as page:
+        page.goto(cluster.description["executors"][4]["http_url"])
+        sign_in(page, cluster.description["api_token"])
+        run_quorate(cluster, "fault", "corrupt_input", "eu-central-1")
+        problems = page.get_by_label("Problems")
+        repeat_until(lambda intent_id: submit_example(cluster, intent_id), lambda: "divergent" in problems.inner_text())
+        expect(page.locator("#divergence tr", has_text="eu-central-1")).to_contain_text("prices")
+        run_quorate(cluster, "heal")
+        expect(page.get_by_role("status")).to_have_text("Serving")
+
+
+def test_look_up_points_out_a_space_around_the_id(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    expect(look_up_intent(page, "pasted ")).to_contain_text(re.compile(r'"pasted ": .*did you mean "pasted"\?'))
+
+
+@pytest.mark.parametrize("rate", [1, 2])
+def test_token_with_a_low_rate_gets_the_cause_and_then_the_status(page: Page, cluster: Cluster, rate: int) -> None:
+    run_quorate(cluster, "token", "add", f"slow-{rate}", "--scopes=read", f"--max-requests-per-s={rate}")
+    run_quorate(cluster, "apply", "--timeout-s=60")
+    sign_in(page, (Path(cluster.description["client_config"]).parents[1] / f"slow-{rate}/token").read_text())
+    expect(page.get_by_role("alert")).to_contain_text("The token has used up its rate")
+    assert page.get_by_role("status").inner_text() != "No answer"
+    expect(page.get_by_role("alert")).to_be_hidden()
+    expect(page.get_by_role("status")).to_contain_text("Serving")
+
+
 def test_divergent_executor_shows_its_own_differing_field(page: Page, cluster: Cluster) -> None:
     sign_in(page, cluster.description["api_token"])
     run_quorate(cluster, "fault", "corrupt_input", "us-east-1")
@@ -229,7 +303,7 @@ def test_paused_executor_is_shown_with_its_age_and_keeps_its_charts(page: Page, 
     # The request's own timeout is 5 s.
     expect(page.get_by_role("status")).to_have_text("No answer", timeout=4000)
     expect(page.locator("#regions tr", has_text="us-east-1")).to_contain_text(re.compile(r"no answer for \d+ s"))
-    expect(page.get_by_role("alert")).to_contain_text("Cannot read the status")
+    expect(page.get_by_role("alert")).to_contain_text("The executor has not answered within 5 s")
     run_quorate(cluster, "heal")
     expect(page.get_by_role("status")).to_contain_text("Serving")
     assert (page.locator("#rate-chart path.primary").get_attribute("d") or "").count("L") >= 2
@@ -273,6 +347,7 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
     expect(verdict).to_have_text("Not serving")
     expect(page.locator("#regions .error")).to_have_text(["stopped"] * 5)
     expect(page.get_by_label("Problems")).to_contain_text("The emergency stop is applied.")
+    expect(page.locator("#scope")).to_contain_text("Nothing can land, because a majority is stopped.")
     run_quorate(cluster, "resume")
 
     run_quorate(cluster, "fault", "kill", "ap-northeast-1")
@@ -283,12 +358,21 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
 
     run_quorate(cluster, "fault", "kill", "us-east-1")
     expect(verdict).to_have_text("No answer")
+    expect(look_up_intent(page, "any")).to_contain_text("The browser cannot connect to the executor")
     run_quorate(cluster, "heal")
     expect(verdict).to_have_text("Serving")
     expect(page.get_by_role("alert")).to_be_hidden()
 
 
-def test_page_works_over_tls(browser: Browser, cluster: Cluster) -> None:
+def test_page_works_over_tls_for_a_browser_that_trusts_the_authority(
+    browser: Browser, cluster: Cluster, tmp_path: Path
+) -> None:
+    (database := tmp_path / ".pki/nssdb").mkdir(parents=True)
+    ca_path = Path(cluster.description["client_config"]).with_name("ca.pem")
+    certutil = [find_program("certutil"), "-d", f"sql:{database}"]
+    subprocess.run([*certutil, "-N", "--empty-password"], check=True)
+    subprocess.run([*certutil, "-A", "-n", "quorate", "-t", "C,,", "-i", str(ca_path)], check=True)
+    trusting_browser = launch_browser(browser.browser_type, {"HOME": str(tmp_path)})
     # `quorate dev` serves plain HTTP, so one executor restarts with its own certificate on the API.
     executor = cluster.description["executors"][1]
     config_path = Path(f"{executor['config']}.tls")
@@ -296,10 +380,13 @@ def test_page_works_over_tls(browser: Browser, cluster: Cluster) -> None:
     config_path.write_text(Path(executor["config"]).read_text() + api_tls)
     run_quorate(cluster, "fault", "kill", executor["name"])
     arguments = [get_binary_path(), "executor", "--no-pinning", "--config", config_path]
-    with subprocess.Popen(arguments) as process, browser.new_page(ignore_https_errors=True) as page:
+    with subprocess.Popen(arguments) as process, trusting_browser, trusting_browser.new_page() as page:
         try:
             repeat_until(lambda _: time.sleep(0.1), lambda: is_listening(executor["http_url"]))
-            page.goto(executor["http_url"].replace("http:", "https:"))
+            url = executor["http_url"].replace("http:", "https:")
+            with browser.new_page() as other_page, pytest.raises(Error, match="ERR_CERT_AUTHORITY_INVALID"):
+                other_page.goto(url)
+            page.goto(url)
             sign_in(page, cluster.description["api_token"])
             expect(page.get_by_role("status")).to_have_text("Serving")
             assert page.evaluate("performance.getEntriesByType('navigation')[0].nextHopProtocol") == "h2"

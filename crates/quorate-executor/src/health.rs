@@ -8,7 +8,7 @@ use quorate_membership::{HealthInput, HealthMonitor, IntentCounts, MembershipTra
 use quorate_node::{FrameRouter, PeerChannel};
 use quorate_spending::CapUsage;
 use quorate_transaction::compute_fee_lamports;
-use quorate_types::{Budget, FeePayerId, RefusalReason, Resource, Slot, TokenId};
+use quorate_types::{Budget, FeePayerId, Fingerprint, RefusalReason, Resource, Slot, TokenId};
 use quorate_wire::{Condition, HealthStatus};
 
 use crate::driver::{ProcessDriver, ProcessNode};
@@ -121,6 +121,9 @@ impl HealthPublisher {
             backlog_us: self.node.get_max_build_delay_us() + driver.disk.log.get_backlog_age().as_micros() as u64,
             configuration_hash: configuration.summary.hash,
             node_hashes: self.node_hashes,
+            mismatch_field: counters.last_mismatches[self.config.get_own_index()]
+                .and_then(|(_, field)| Fingerprint::FIELD_NAMES.iter().position(|name| *name == field))
+                .map(|index| index as u8),
             counts: IntentCounts {
                 send_count: counters.send_count,
                 submitted_count: counters.submitted_count,

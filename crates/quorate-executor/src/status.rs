@@ -9,7 +9,7 @@ use quorate_ledger::{RejectionCause, SendFailure};
 use quorate_membership::MembershipTracker;
 use quorate_spending::CapUsage;
 use quorate_transport::PeerLinks;
-use quorate_types::{ExecutorIndex, ExecutorSet, FeePayerId, Slot};
+use quorate_types::{ExecutorIndex, ExecutorSet, FeePayerId, Fingerprint, Slot};
 use quorate_wire::{HealthStatus, NodeState};
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
@@ -156,6 +156,9 @@ impl StatusSources<'_> {
     fn collect_peer_status(&self, counters: &Counters, peer: ExecutorIndex) -> PeerStatus {
         let status = self.tracker.get_peer_status(peer);
         let newest_slot = self.get_ledger_slot();
+        // This executor compares the votes of only some intents.
+        let reported_index = status.heartbeat.health.mismatch_field.filter(|_| !status.is_silent);
+        let reported_field = reported_index.and_then(|index| Fingerprint::FIELD_NAMES.get(usize::from(index)).copied());
         PeerStatus {
             name: self.config.topology.get_executor_names()[peer].clone(),
             region: self.config.get_region_name(peer).to_owned(),
@@ -170,7 +173,9 @@ impl StatusSources<'_> {
                 .map(|round_trip_us| to_ms(round_trip_us as i64)),
             compared_outcome_count: status.compared_outcome_count,
             mismatch_count: counters.mismatch_counts[peer],
-            last_mismatch_field: counters.last_mismatches[peer].map(|(_, field)| field.to_owned()),
+            last_mismatch_field: reported_field
+                .or(counters.last_mismatches[peer].map(|(_, field)| field))
+                .map(Into::into),
             last_mismatch_time_ms: counters.last_mismatches[peer].map(|(time_us, _)| time_us / 1000),
             handshake_error: self.links.get_link(peer).get_statistics(get_monotonic_us()).rejection,
         }

@@ -4,14 +4,18 @@ use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
 use quorate_api::proto::ExecutorStatus;
+use quorate_wire::Condition;
 use serde::Serialize;
 
 const MAX_SAMPLE_COUNT: usize = 61;
+const DELAYING_PROBLEMS: [Condition; 3] = [Condition::LedgerUnreachable, Condition::StaleFeed, Condition::BlocksBehind];
 
 /// The values of `ExecutorStatus` at one time.
 #[derive(Clone, Serialize)]
 pub(crate) struct Sample {
     time_ms: u64,
+    /// The executor learns the cluster's outcomes as they happen. Otherwise it counts them later, or copies them uncounted.
+    is_current: bool,
     submitted_count: u64,
     failed_count: u64,
     refusal_counts: BTreeMap<String, u64>,
@@ -30,12 +34,15 @@ impl History {
     }
 
     pub fn record_sample(&self, status: ExecutorStatus) {
+        let mut own_problems = status.problems.iter().filter(|problem| problem.executors.contains(&status.name));
+        let is_behind = own_problems.any(|problem| DELAYING_PROBLEMS.iter().any(|own| own.to_code() == problem.code));
         let mut samples = self.0.lock();
         if samples.len() == MAX_SAMPLE_COUNT {
             samples.pop_front();
         }
         samples.push_back(Sample {
             time_ms: status.time_ms,
+            is_current: status.is_ready && status.has_quorum && !is_behind,
             submitted_count: status.submitted_count,
             failed_count: status.failed_count,
             refusal_counts: status.refusal_counts,

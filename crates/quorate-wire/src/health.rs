@@ -18,6 +18,8 @@ pub struct HealthReport {
     pub configuration_hash: [u8; 4],
     /// Identify the ledger nodes whose blocks the executor follows. Zero stands for none.
     pub node_hashes: [u32; 2],
+    /// While the executor is divergent: the index in `Fingerprint::FIELD_NAMES` of its last differing field.
+    pub mismatch_field: Option<u8>,
 }
 
 /// The health of the cluster, as one executor sees it.

@@ -27,6 +27,7 @@ interface ExecutorStatus {
   verdict: string;
   problems: { code: string; description: string; executors: string[] }[];
   quorum_margin: number;
+  quorum_size: number;
   newest_slot: number;
   clock_offset_ms?: number | null;
   ledger_round_trip_ms?: number | null;
@@ -55,6 +56,8 @@ interface ExecutorStatus {
   configuration: {
     hash: string;
     limits_hash: string;
+    document: string;
+    cluster_version: number;
     transaction_limits: Record<string, number>;
     keys: string[];
     strategies: string[];
@@ -65,6 +68,7 @@ interface ExecutorStatus {
 
 interface HistorySample {
   time_ms: number;
+  is_current?: boolean;
   submitted_count: number;
   failed_count: number;
   refusal_counts: Record<string, number>;

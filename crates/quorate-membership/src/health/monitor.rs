@@ -71,6 +71,8 @@ pub struct HealthInput {
     pub backlog_us: u64,
     pub configuration_hash: [u8; 4],
     pub node_hashes: [u32; 2],
+    /// See [`HealthReport::mismatch_field`].
+    pub mismatch_field: Option<u8>,
     pub counts: IntentCounts,
 }
 
@@ -116,8 +118,9 @@ impl HealthMonitor {
     ) -> HealthStatus {
         let (own_index, view) = (cluster.get_own_index(), tracker.get_view());
         let mut members = [MemberHealth::default(); MAX_EXECUTOR_COUNT];
+        let own_excess_us = measure_own_excess_us(cluster, tracker);
         for peer in cluster.peers.iter() {
-            members[peer] = observe_peer(cluster, tracker, peer);
+            members[peer] = observe_peer(cluster, tracker, peer, own_excess_us);
         }
         let get_slot = |peer| tracker.get_peer_status(peer).heartbeat.newest_slot;
         let peer_slots = (cluster.peers - view.inactive).iter().map(get_slot).collect();
@@ -127,6 +130,8 @@ impl HealthMonitor {
         let has_quorum = cluster.find_quorum_delay_us(view.inactive).is_some();
         report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
         report.conditions.insert_if(view.is_fenced, Condition::Fenced);
+        report.conditions.insert_if(own_excess_us > cluster.settings.suspicion_timeout_us, Condition::Slow);
+        report.conditions.insert_if(own_excess_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
         tracker.set_health_report(report);
         members[own_index] = MemberHealth {
             report,
@@ -141,7 +146,12 @@ impl HealthMonitor {
             self.landing_evidence.record_configuration(voter, members[voter].report.configuration_hash);
         }
         members[own_index].has_matching_quorum = self.landing_evidence.update_evidence(now_us, &input.counts, voters);
-        evaluate_health(cluster, &members)
+        let mut status = evaluate_health(cluster, &members);
+        // The peers vote without this executor, but only on a request that reaches them in time.
+        if own_excess_us / 2 + cluster.find_quorum_delay_us(view.inactive).unwrap_or(0) > MAX_EXCESS_DELAY_US {
+            (status.is_serving, status.is_ready) = (false, false);
+        }
+        status
     }
 
     /// Returns the conditions that follow from `input` and the earlier inputs.
@@ -181,6 +191,7 @@ impl HealthMonitor {
             mismatched: mismatched & cluster.peers,
             configuration_hash: input.configuration_hash,
             node_hashes: input.node_hashes,
+            mismatch_field: input.mismatch_field.filter(|_| mismatched.contains(own_index)),
         }
     }
 
@@ -239,8 +250,28 @@ fn find_credible_slot(mut peer_slots: Vec<Slot>, quorum_size: usize) -> Slot {
     peer_slots.into_iter().nth_back(ignored_count).unwrap_or(0)
 }
 
+fn measure_link_excess_us(cluster: &Cluster, tracker: &MembershipTracker, peer: ExecutorIndex) -> u64 {
+    let round_trip_us = tracker.get_peer_status(peer).round_trip_us.unwrap_or(0);
+    round_trip_us.saturating_sub(2 * cluster.get_delay_us(cluster.get_own_index(), peer))
+}
+
+/// Returns the excess round trip that even the best quorum of this executor has. It is this executor's condition, and not
+/// that of its peers, which may reach each other in time.
+fn measure_own_excess_us(cluster: &Cluster, tracker: &MembershipTracker) -> u64 {
+    let active_peers = cluster.peers - tracker.get_view().inactive;
+    let mut excesses_us =
+        Vec::from_iter(active_peers.iter().map(|peer| measure_link_excess_us(cluster, tracker, peer)));
+    excesses_us.sort_unstable();
+    excesses_us.get(cluster.get_quorum_size() - 2).copied().unwrap_or(0)
+}
+
 /// Returns the peer's own report, with the conditions of the link to it. A silent peer's last report is void.
-fn observe_peer(cluster: &Cluster, tracker: &MembershipTracker, peer: ExecutorIndex) -> MemberHealth {
+fn observe_peer(
+    cluster: &Cluster,
+    tracker: &MembershipTracker,
+    peer: ExecutorIndex,
+    own_excess_us: u64,
+) -> MemberHealth {
     let (own_index, status) = (cluster.get_own_index(), tracker.get_peer_status(peer));
     if status.is_silent {
         let conditions = Conditions::from_iter([Condition::Unreachable]);
@@ -251,10 +282,13 @@ fn observe_peer(cluster: &Cluster, tracker: &MembershipTracker, peer: ExecutorIn
     }
     let (mut report, silent) = (status.heartbeat.health, status.heartbeat.silent);
     let is_active = status.heartbeat.phase == Phase::Active;
-    let excess_delay_us = status.round_trip_us.unwrap_or(0).saturating_sub(2 * cluster.get_delay_us(own_index, peer));
+    let timeout_us = cluster.settings.suspicion_timeout_us;
+    let common_excess_us = if own_excess_us > timeout_us { own_excess_us } else { 0 };
+    let excess_delay_us = measure_link_excess_us(cluster, tracker, peer).saturating_sub(common_excess_us);
+    let is_slow = tracker.get_view().slow.contains(peer) && (common_excess_us == 0 || excess_delay_us > timeout_us);
     report.conditions.insert_if(!is_active, Condition::Recovering);
     report.conditions.insert_if(is_active && silent.contains(own_index), Condition::Unreachable);
-    report.conditions.insert_if(is_active && tracker.get_view().slow.contains(peer), Condition::Slow);
+    report.conditions.insert_if(is_active && is_slow, Condition::Slow);
     report.conditions.insert_if(excess_delay_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
     MemberHealth { report, silent, ..MemberHealth::default() }
 }

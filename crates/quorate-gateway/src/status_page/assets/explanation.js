@@ -17,7 +17,10 @@ function createSummary(explanation) {
   const { intent_id, outcome } = explanation;
   const status = createElement("strong", ...describeStatus(explanation));
   const refreshNote = outcome ? "" : createElement("span", "muted", " (checked every second)");
-  return createElement("p", "", createElement("code", "", intent_id), ": ", status, refreshNote);
+  const hasOuterSpace = intent_id !== intent_id.trim();
+  const id = createElement("code", "", hasOuterSpace ? JSON.stringify(intent_id) : intent_id);
+  const hint = ` Spaces before and after an id are part of it; did you mean ${JSON.stringify(intent_id.trim())}?`;
+  return createElement("p", "", id, ": ", status, refreshNote, hasOuterSpace && !outcome ? hint : "");
 }
 
 /** @param {Explanation} explanation */

@@ -5,16 +5,20 @@ import { createExplanationNodes } from "./explanation.js";
 import { renderOverview, renderVerdict } from "./overview.js";
 
 const POLL_INTERVAL_MS = 500;
+/** Each rejection for the token's rate doubles the interval, up to this. */
+const MAX_POLL_INTERVAL_MS = 8000;
+/** Lets a token of one request per second read both the status and the history. */
+const RATE_LIMITED_DELAY_MS = 1100;
 const RENDER_INTERVAL_MS = 250;
 const REQUEST_TIMEOUT_MS = 5000;
-/** An older status is not shown as current. A paused executor fails no request before its timeout. */
-const MAX_STATUS_AGE_MS = 1500;
+/** A status that is overdue by more is not shown as current. A paused executor fails no request before its timeout. */
+const MAX_STATUS_DELAY_MS = 1000;
 /** A look-up is repeated at this interval while its intent has no outcome. */
 const LOOK_UP_INTERVAL_MS = 1000;
 
 /**
  * @typedef {{ status: ExecutorStatus, history: HistorySample[], receivedMs: number }} Snapshot
- * @typedef {{ token: string, snapshot?: Snapshot, hasFailed: boolean, lookUpCount: number }} Session
+ * @typedef {{ token: string, snapshot?: Snapshot, hasFailed: boolean, isRateLimited?: boolean, intervalMs: number, lookUpCount: number }} Session
  */
 
 /**
@@ -26,6 +30,7 @@ let currentSession;
 /** Repeating the request gives the same error. */
 class PermanentError extends Error {}
 class AuthorizationError extends PermanentError {}
+class RateError extends Error {}
 
 /**
  * @param {Session} session
@@ -33,11 +38,21 @@ class AuthorizationError extends PermanentError {}
  */
 async function fetchJson({ token }, path) {
   const headers = { Authorization: `Bearer ${token}` };
-  const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
+  const options = { headers, cache: /** @type {const} */ ("no-store"), signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+  let response, body;
+  try {
+    response = await fetch(path, options);
+    body = await response.json();
+  } catch (cause) {
+    const timeoutText = `The executor has not answered within ${REQUEST_TIMEOUT_MS / 1000} s. It may be paused or overloaded.`;
+    const connectionText = "The browser cannot connect to the executor. It may be down, or the network may be cut.";
+    const failureText = response ? `The answer has the HTTP status ${response.status}, and is incomplete or not JSON.` : connectionText;
+    throw new Error(options.signal.aborted ? timeoutText : failureText, { cause });
+  }
   if (response.ok) return body;
   const message = `${body.error.code}: ${body.error.message}`;
   if ([401, 403].includes(response.status)) throw new AuthorizationError(message);
+  if (response.status === 429) throw new RateError(`The token has used up its rate at this executor (${message}).`);
   throw response.status === 400 ? new PermanentError(message) : new Error(message);
 }
 
@@ -66,30 +81,40 @@ function renderSession() {
   if (!currentSession?.snapshot) return;
   const { status, history, receivedMs } = currentSession.snapshot;
   const ageMs = performance.now() - receivedMs;
-  const isStale = currentSession.hasFailed || ageMs > MAX_STATUS_AGE_MS;
+  const isStale = currentSession.hasFailed || ageMs > currentSession.intervalMs + MAX_STATUS_DELAY_MS;
   const windowInput = getInput("window");
   const windowMs = windowInput.valueAsNumber > 0 ? windowInput.valueAsNumber : +windowInput.defaultValue;
   showView(true);
   renderOverview(status, history, windowMs, isStale ? ageMs : undefined);
+  if (isStale && currentSession.isRateLimited) {
+    renderVerdict("Rate limited", "warning");
+    renderChildren("scope", `The status of ${status.name} is out of date, because the token's rate is used up.`);
+  }
 }
 
 /** @param {Session} session */
 async function pollStatus(session) {
   if (session !== currentSession) return;
   try {
-    const [status, history] = await Promise.all([fetchJson(session, "v1/status"), fetchJson(session, "v1/history")]);
+    const history = await fetchJson(session, "v1/history");
+    if (session.intervalMs > 2 * RATE_LIMITED_DELAY_MS) await new Promise((resolve) => setTimeout(resolve, RATE_LIMITED_DELAY_MS));
+    const status = await fetchJson(session, "v1/status");
     if (session !== currentSession) return;
     Object.assign(session, { snapshot: { status, history, receivedMs: performance.now() }, hasFailed: false });
+    session.isRateLimited = false;
     renderChildren("error");
   } catch (error) {
     if (session !== currentSession) return;
     if (error instanceof AuthorizationError) return endSession(error.message);
-    session.hasFailed = true;
+    session.hasFailed = !(error instanceof RateError);
+    if (session.hasFailed) renderVerdict("No answer", "error");
+    else session.intervalMs = Math.min(2 * session.intervalMs, MAX_POLL_INTERVAL_MS);
     renderChildren("error", `Cannot read the status; retrying. ${describeError(error)}`);
-    renderVerdict("No answer", "error");
+    session.isRateLimited = !session.hasFailed;
   }
   renderSession();
-  setTimeout(pollStatus, POLL_INTERVAL_MS, session);
+  const hasWaited = session.intervalMs > 2 * RATE_LIMITED_DELAY_MS;
+  setTimeout(pollStatus, session.intervalMs - (hasWaited ? RATE_LIMITED_DELAY_MS : 0), session);
 }
 
 /**
@@ -129,7 +154,9 @@ getElement("sign-in").addEventListener("submit", (event) => {
   const token = getInput("token").value.trim();
   getInput("token").value = "";
   if (!/^[!-~]+$/.test(token)) return endSession("A token consists of printable ASCII characters without spaces.");
-  currentSession = { token, hasFailed: false, lookUpCount: 0 };
+  currentSession = { token, hasFailed: false, intervalMs: POLL_INTERVAL_MS, lookUpCount: 0 };
+  renderChildren("error");
+  renderVerdict("Signing in…", "muted");
   pollStatus(currentSession);
 });
 

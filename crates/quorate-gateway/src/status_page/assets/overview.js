@@ -6,6 +6,9 @@ import { HISTORY_MS, measureIntervals } from "./samples.js";
 
 /** @import { Interval } from "./samples.js" */
 
+/** How long the problems `divergent` and `builds_differ` outlast a differing vote. */
+const MISMATCH_HOLD_S = 15;
+
 /** @type {Record<string, string>} */
 const HEALTH_CLASSES = { active: "ok", slow: "warning", recovering: "warning", unknown: "muted" };
 
@@ -36,13 +39,21 @@ function describeVerdict({ verdict, problems }) {
 }
 
 /**
- * The verdict is about the cluster as this executor reaches it, so another executor may still serve.
+ * The verdict is about the cluster as this executor reaches it. Executors that it does not reach may serve by themselves.
  * @param {ExecutorStatus} status
  * @param {boolean} isStale
  */
-function describeProspect({ verdict }, isStale) {
-  if (isStale) return "may get no answer; check another executor";
-  return verdict === "not_serving" ? "would not land; another executor may still serve" : "would land";
+function describeProspect({ verdict, problems, peers, quorum_size, quorum_margin }, isStale) {
+  if (isStale) return "may get no answer; check another executor.";
+  if (verdict !== "not_serving") return "would land.";
+  const countExecutors = (/** @type {string} */ code) => problems.find((each) => each.code === code)?.executors.length ?? 0;
+  if (countExecutors("stopped") >= quorum_size) return "would not land. Nothing can land, because a majority is stopped.";
+  const unreachableCount = countExecutors("unreachable");
+  if (unreachableCount >= quorum_size) {
+    const share = `${unreachableCount} of the ${peers.length + 1} executors`;
+    return `would not land. It does not reach ${share}. Nothing can land if those are down.`;
+  }
+  return quorum_margin >= 0 ? "would not land. The other executors have a quorum without it." : "would not land.";
 }
 
 /** @param {ExecutorStatus} status */
@@ -65,12 +76,12 @@ function renderFigures(status, interval, windowMs) {
   const largestBoundMs = status.answer_latency.at(-2)?.upper_bound_ms;
   const p99Text = p99Ms === Infinity ? `> ${formatCount(largestBoundMs)} ms` : `≤ ${formatCount(p99Ms)} ms`;
   const figures = [
-    ["Submitted/s", formatCount(interval?.submittedPerS), ""],
-    ["Failed on the ledger/s", formatCount(interval?.failedPerS), interval?.failedPerS ? "error" : ""],
-    ["Refused/s", formatCount(interval?.refusedPerS), interval?.refusedPerS ? "warning" : ""],
-    ["Answer p99", p99Ms === undefined ? "–" : p99Text, (p99Ms ?? 0) > windowMs ? "warning" : ""],
+    ["Cluster: submitted/s", formatCount(interval?.submittedPerS), ""],
+    ["Cluster: failed on the ledger/s", formatCount(interval?.failedPerS), interval?.failedPerS ? "error" : ""],
+    ["Cluster: refused/s", formatCount(interval?.refusedPerS), interval?.refusedPerS ? "warning" : ""],
+    ["Answer p99 here", p99Ms === undefined ? "–" : p99Text, (p99Ms ?? 0) > windowMs ? "warning" : ""],
     ["Quorum margin", String(status.quorum_margin), status.quorum_margin > 0 ? "" : "error"],
-    ["Open intents", formatCount(status.open_intent_count), ""],
+    ["Open intents here", formatCount(status.open_intent_count), ""],
     ["Ledger slot", formatCount(status.newest_slot), ""],
     ["Ledger round trip", formatMilliseconds(status.ledger_round_trip_ms), ""],
   ];
@@ -141,23 +152,27 @@ function createCountTable(key, heading, oldest, status) {
     .filter(([, count]) => count > 0)
     .sort(([, left], [, right]) => right - left)
     .map(([code, count]) => [code, formatCount(count - (oldest?.[key][code] ?? 0)), formatCount(count)]);
-  return createTable([heading, "Last minute", "Since the start"], rows, "None since this executor started.");
+  return createTable([heading, "Last minute", "Since this executor started"], rows, "This executor has counted none since it started.");
 }
 
 /** @param {ExecutorStatus} status */
 function renderDivergence(status) {
   const executors = [{ ...status, mismatch_count: status.outvoted_count }, ...status.peers];
+  const problems = status.problems.filter(({ code }) => code === "divergent" || code === "builds_differ");
+  const reportedNames = problems.flatMap((problem) => problem.executors);
   const rows = executors
-    .filter((executor) => executor.last_mismatch_time_ms)
+    .filter((executor) => executor.last_mismatch_time_ms || reportedNames.includes(executor.name))
     .map(({ name, mismatch_count, last_mismatch_field, last_mismatch_time_ms }) => {
       const ageS = Math.max(0, status.time_ms - Number(last_mismatch_time_ms)) / 1000;
-      return [name, formatCount(mismatch_count), last_mismatch_field ?? "–", `${formatCount(ageS)} s ago`];
+      const isOwnObservation = last_mismatch_time_ms && (ageS <= MISMATCH_HOLD_S || !reportedNames.includes(name));
+      const time = isOwnObservation ? `${formatCount(ageS)} s ago` : `in the last ${MISMATCH_HOLD_S} s, as peers report`;
+      return [name, formatCount(mismatch_count), last_mismatch_field ?? "–", time];
     });
   const alarmText = `Landed transactions that no quorum produced: ${formatCount(status.alarm_count)}`;
   renderChildren(
     "divergence",
     status.alarm_count > 0 ? createElement("p", "error", alarmText) : "",
-    createTable(["Executor", "Differing votes", "Last differing field", "When"], rows, "No vote has differed."),
+    createTable(["Executor", "Differing votes seen here", "Last differing field", "When"], rows, "This executor knows of no differing vote."),
   );
 }
 
@@ -167,15 +182,15 @@ function renderLedger({ ledger, ledger_send_count, failed_count }) {
   const listCounts = (label, counts) =>
     Object.entries(counts).flatMap(([cause, count]) => (count > 0 ? [[`${label}: ${cause}`, formatCount(count)]] : []));
   const rows = [
-    ["Sent", formatCount(ledger_send_count)],
-    ["Landed and failed", formatCount(failed_count)],
-    ...listCounts("Rejected", ledger.rejection_counts),
-    ...listCounts("Not sent", ledger.send_failure_counts),
+    ["Sent by this executor", formatCount(ledger_send_count)],
+    ["Landed and failed, whoever sent them", formatCount(failed_count)],
+    ...listCounts("Sent by this executor and rejected", ledger.rejection_counts),
+    ...listCounts("Not sent by this executor", ledger.send_failure_counts),
   ];
   const balanceRows = Object.entries(ledger.fee_payer_balances).map(([address, lamports]) => [address, formatCount(lamports)]);
   renderChildren(
     "ledger",
-    createTable(["Transactions", "Since the start"], rows),
+    createTable(["Transactions", "Since this executor started"], rows),
     createTable(["Fee payer", "Lamports"], balanceRows),
     ...ledger.errors.map((error) => createElement("p", "warning", error)),
   );
@@ -200,10 +215,11 @@ function renderLimits({ caps, configuration }) {
 }
 
 /** @param {ExecutorStatus} status */
-function renderConfiguration({ configuration: { hash, limits_hash, keys, strategies }, peers }) {
+function renderConfiguration({ configuration: { hash, limits_hash, document, cluster_version, keys, strategies }, peers }) {
   const differing = peers.filter((peer) => peer.configuration_hash && peer.configuration_hash !== hash);
   const rows = [
     ["Hash", [hash, ...differing.map((peer) => `${peer.name} has ${peer.configuration_hash}`)].join("; ")],
+    ["Cluster document", `${document}, with cluster_version ${cluster_version}`],
     ["Limits", limits_hash],
     ...keys.map((key) => ["Key", key]),
     ["Strategies", strategies.join(", ")],
@@ -224,7 +240,7 @@ export function renderOverview(status, history, windowMs, staleAgeMs) {
   getElement("identity").dataset.name = status.name;
   getElement("live").classList.toggle("stale", isStale);
   renderChildren("identity", `${status.name} · version ${status.version}`);
-  renderChildren("scope", `A new intent that is sent to ${status.name} ${describeProspect(status, isStale)}.`);
+  renderChildren("scope", `A new intent that is sent to ${status.name} ${describeProspect(status, isStale)}`);
   if (isStale) renderVerdict("No answer", "error");
   else renderVerdict(...describeVerdict(status));
   renderProblems(status);

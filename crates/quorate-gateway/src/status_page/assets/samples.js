@@ -3,15 +3,15 @@
 export const HISTORY_MS = 60_000;
 /** Samples are a second apart unless the executor was paused. */
 const MIN_PAUSE_MS = 2000;
-/** After a pause, the executor counts the outcomes that it missed within this time. */
+/** After a pause or a partition, the executor counts the outcomes that it missed within this time. */
 const CATCH_UP_MS = 3000;
 
 /**
  * @typedef {object} Interval
  * @property {number} timeMs
- * @property {number} submittedPerS
- * @property {number} failedPerS a part of `submittedPerS`
- * @property {number} refusedPerS
+ * @property {number} [submittedPerS] absent while the executor does not know the cluster's rates
+ * @property {number} [failedPerS] a part of `submittedPerS`
+ * @property {number} [refusedPerS]
  * @property {number} [p50Ms]
  * @property {number} [p99Ms]
  */
@@ -39,9 +39,9 @@ function findPercentileMs(counts, buckets, fraction) {
  */
 function omitCatchUps(samples) {
   let caughtUpAtMs = -Infinity;
-  return samples.filter(({ time_ms }, index) => {
+  return samples.filter(({ time_ms, is_current }, index) => {
     if (index > 0 && time_ms - samples[index - 1].time_ms >= MIN_PAUSE_MS) caughtUpAtMs = time_ms + CATCH_UP_MS;
-    return time_ms >= caughtUpAtMs;
+    return time_ms >= caughtUpAtMs || is_current === false;
   });
 }
 
@@ -53,19 +53,22 @@ function omitCatchUps(samples) {
  */
 export function measureIntervals(history, buckets) {
   const samples = omitCatchUps(history);
+  let currentFromMs = -Infinity;
   return samples.slice(1).flatMap((later, index) => {
     const earlier = samples[index];
     const durationS = (later.time_ms - earlier.time_ms) / 1000;
     // Cluster time can step back when an executor first hears its peers.
     if (durationS <= 0) return [];
     const counts = later.answer_counts.map((count, bucketIndex) => count - earlier.answer_counts[bucketIndex]);
+    const latencies = { p50Ms: findPercentileMs(counts, buckets, 0.5), p99Ms: findPercentileMs(counts, buckets, 0.99) };
+    for (const sample of [earlier, later]) if (sample.is_current === false) currentFromMs = sample.time_ms + CATCH_UP_MS;
+    if (earlier.time_ms < currentFromMs) return { timeMs: later.time_ms, ...latencies };
     return {
       timeMs: later.time_ms,
       submittedPerS: (later.submitted_count - earlier.submitted_count) / durationS,
       failedPerS: (later.failed_count - earlier.failed_count) / durationS,
       refusedPerS: (countRefusals(later) - countRefusals(earlier)) / durationS,
-      p50Ms: findPercentileMs(counts, buckets, 0.5),
-      p99Ms: findPercentileMs(counts, buckets, 0.99),
+      ...latencies,
     };
   });
 }
