@@ -206,7 +206,7 @@ fn add_health_metrics(scrape: &Scrape, status: &ExecutorStatus) {
     scrape.add_value("quorate_quorum_margin", "How many more executors may fail.", f64::from(status.quorum_margin));
     scrape.add_value("quorate_alarms", "Uses of the cluster's keys that no quorum voted for, until cleared.", status.alarm_count as f64);
     let has_reload_error = status.configuration.as_ref().is_some_and(|configuration| configuration.reload_error.is_some());
-    scrape.add_value("quorate_reload_failed", "1 while the configuration file or the tokens file is not in force.", f64::from(has_reload_error));
+    scrape.add_value("quorate_reload_failed", "1 while a configuration file is not in force.", f64::from(has_reload_error));
     let tokens_hash = status.configuration.as_ref().and_then(|configuration| u32::from_str_radix(&configuration.tokens_hash, 16).ok());
     scrape.add_value("quorate_tokens_hash", "A hash of the tokens in force, which should be equal on all executors.", tokens_hash.map(f64::from));
 }
