@@ -190,7 +190,7 @@ def test_cap_of_a_token_holds_across_the_cluster_and_a_crash_of_all_executors(tm
 
             def is_ready(executor: dict[str, Any] = executor) -> bool:
                 try:
-                    return bool(get_json(cluster, executor, "/v1/status")["is_ready"])
+                    return bool(get_json(cluster, executor, "/v1/status")["verdict"] != "not_serving")
                 except OSError:
                     return False
 
