@@ -6,7 +6,7 @@ use quorate_wire::LogRecord;
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Ok(record) = LogRecord::decode(data) {
         let mut bytes = Vec::new();
-        record.encode(&mut bytes);
+        record.encode(quorate_wire::ClusterVersion::NEWEST, &mut bytes);
         assert_eq!(LogRecord::decode(&bytes), Ok(record));
     }
 });

@@ -16,6 +16,7 @@ use quorate_transaction::StrategyRegistry;
 use quorate_types::TokenId;
 use quorate_wire::HeldDocument;
 
+use crate::active_version::raise_active_version;
 use crate::driver::ProcessNode;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -94,10 +95,14 @@ pub fn load_stored_document(config: ExecutorConfig) -> anyhow::Result<ExecutorCo
     }
 }
 
-/// Stores the document of `config`, unless the data directory has it.
+/// Stores the document of `config`, unless the data directory has it, and then makes its `cluster_version` the active one.
 pub fn store_document(config: &ExecutorConfig) -> Result<(), ConfigError> {
     let (path, document) = (config.get_stored_document_path(), &config.document);
-    if read_text(&path).ok() == Some(document.to_text()) { Ok(()) } else { document.save(&path) }
+    if read_text(&path).ok() != Some(document.to_text()) {
+        document.save(&path)?;
+    }
+    raise_active_version(document.cluster_version);
+    Ok(())
 }
 
 pub fn convert_document(document: &SignedDocument) -> Arc<HeldDocument> {

@@ -13,6 +13,8 @@ use quorate_storage::{OutcomeStore, RecordBatch, StorageError, StoreFingerprint}
 use quorate_types::Slot;
 use quorate_wire::LogRecord;
 
+use crate::active_version::get_active_version;
+
 const RECORD_TAG: u8 = 0;
 
 pub fn is_fingerprint(record: &[u8]) -> bool {
@@ -72,7 +74,7 @@ impl FingerprintWriter {
 
     /// Adds `records` to `batch`, and the last fingerprint if they include a progress. It takes no lock.
     pub fn encode_records(&self, records: &[LogRecord], batch: &mut RecordBatch) {
-        records.iter().for_each(|record| batch.push_with(|output| record.encode(output)));
+        records.iter().for_each(|record| batch.push_with(|output| record.encode(get_active_version(), output)));
         if records.iter().any(is_progress) {
             self.encode_fingerprint(batch);
         }

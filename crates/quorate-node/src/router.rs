@@ -235,7 +235,10 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::AwaitedMembers { members, waited_us } => {
                 self.tracker.handle_awaited_members(now_us, members, waited_us)
             }
-            RouterInput::Document(document) => self.documents.set_document(document),
+            RouterInput::Document(document) => {
+                self.tracker.set_document(document.lineage.clone());
+                self.documents.set_document(document);
+            }
             RouterInput::AwaitDocument(id, reply) => {
                 self.advance_documents(now_us);
                 let members = self.documents.list_awaited_members(id);

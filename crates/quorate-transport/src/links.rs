@@ -2,7 +2,7 @@
 
 use quorate_rules::Incarnations;
 use quorate_types::{ExecutorIndex, ExecutorSet};
-use quorate_wire::{Delivery, Frame, PacketCodec};
+use quorate_wire::{ClusterVersion, Delivery, Frame, PacketCodec};
 use rand::RngCore;
 
 use crate::link::{PeerLink, SegmentBatch};
@@ -74,6 +74,12 @@ impl PeerLinks {
     pub fn set_incarnations(&mut self, now_us: u64, incarnations: &Incarnations) {
         self.close_packets(now_us, self.peers);
         self.codec.set_incarnations(incarnations);
+    }
+
+    /// Closes the open packets, and writes later ones in the format of `version`.
+    pub fn set_version(&mut self, now_us: u64, version: ClusterVersion) {
+        self.close_packets(now_us, self.peers);
+        self.codec.set_version(version);
     }
 
     /// Adds `frame` to each receiver's open packet of its priority, unless it has expired.

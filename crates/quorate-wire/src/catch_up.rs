@@ -1,4 +1,4 @@
-//! The frames of a catch-up stream: a little-endian 32-bit length, the protocol version, and a [`CatchUpFrame`].
+//! The frames of a catch-up stream: a little-endian 32-bit length, the cluster version, and a [`CatchUpFrame`].
 
 use std::io::{self, Read, Write};
 
@@ -6,7 +6,7 @@ use quorate_types::{IntentKey, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatchUpReply, CatchUpRequest, PROTOCOL_VERSION, RequestSummary, SpendingCopy, StorePosition, UnfinishedIntent,
+    CatchUpReply, CatchUpRequest, ClusterVersion, RequestSummary, SpendingCopy, StorePosition, UnfinishedIntent,
     decode_value, encode_value,
 };
 
@@ -81,9 +81,9 @@ impl CatchUpFrame {
     /// The most intents in one frame. Each has a summary of every request.
     pub const MAX_INTENT_COUNT: usize = 256;
 
-    pub fn write_to(&self, writer: &mut impl Write) -> io::Result<()> {
+    pub fn write_to(&self, version: ClusterVersion, writer: &mut impl Write) -> io::Result<()> {
         let mut bytes = vec![0; 4];
-        encode_value(&(PROTOCOL_VERSION, self), &mut bytes);
+        encode_value(&(version, self), &mut bytes);
         let length = check_frame_length(bytes.len() - 4)? as u32;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         writer.write_all(&bytes)?;
@@ -95,13 +95,8 @@ impl CatchUpFrame {
         reader.read_exact(&mut length_bytes)?;
         let mut bytes = vec![0; check_frame_length(u32::from_le_bytes(length_bytes) as usize)?];
         reader.read_exact(&mut bytes)?;
-        match bytes.split_first() {
-            Some((&PROTOCOL_VERSION, mut rest)) => decode_value(&mut rest).map_err(io::Error::other),
-            _ => Err(io::Error::other(format!(
-                "catch-up frame version={:?}, expected={PROTOCOL_VERSION}",
-                bytes.first()
-            ))),
-        }
+        let mut input = &bytes[..];
+        ClusterVersion::decode(&mut input).and_then(|_| decode_value(&mut input)).map_err(io::Error::other)
     }
 }
 
@@ -131,14 +126,14 @@ mod tests {
             requests: Vec::new(),
         }]);
         let mut bytes = Vec::new();
-        frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("1d000000070201{}0101ac02090001000000", "07".repeat(16)));
+        frame.write_to(ClusterVersion::NEWEST, &mut bytes).unwrap();
+        assert_eq!(hex::encode(&bytes), format!("1d000000080201{}0101ac02090001000000", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 
     #[test]
     fn invalid_frames_name_the_cause() {
-        for (bytes, expected) in [(&[0xff; 4][..], "length=4294967295"), (&[1, 0, 0, 0, 9], "version=Some(9)")] {
+        for (bytes, expected) in [(&[0xff; 4][..], "length=4294967295"), (&[1, 0, 0, 0, 99], "cluster_version=99")] {
             let error = CatchUpFrame::read_from(&mut &bytes[..]).unwrap_err().to_string();
             assert!(error.contains(expected), "error={error}");
         }

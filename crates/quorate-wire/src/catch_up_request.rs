@@ -1,6 +1,6 @@
 //! The first and the last frame of a transfer between executors.
 
-use quorate_rules::{EpochKnowledge, EpochNumber, Incarnations};
+use quorate_rules::{DocumentId, EpochKnowledge, EpochNumber, Incarnations};
 use quorate_types::{MAX_EXECUTOR_COUNT, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -54,4 +54,6 @@ pub struct CatchUpReply {
     /// For each executor, a position in its store before which the requester now has every refusal.
     pub refusal_positions: [StorePosition; MAX_EXECUTOR_COUNT],
     pub stops: StopHistory,
+    /// The reply counts for a start or a join only once the requester's cluster document covers this one.
+    pub document: DocumentId,
 }

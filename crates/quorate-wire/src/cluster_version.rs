@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{DecodeError, decode_value};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterVersion(pub u8);
 
@@ -16,5 +18,11 @@ impl ClusterVersion {
 
     pub fn is_supported(self) -> bool {
         (Self::OLDEST..=Self::NEWEST).contains(&self)
+    }
+
+    /// Decodes the version with which `input` starts, and fails unless it is supported.
+    pub(crate) fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let version: Self = decode_value(input)?;
+        if version.is_supported() { Ok(version) } else { Err(DecodeError::Version(version.0)) }
     }
 }

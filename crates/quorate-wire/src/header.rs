@@ -1,4 +1,4 @@
-//! The header of a packet: the protocol version and the incarnations that the sender knows.
+//! The header of a packet: the cluster version and the incarnations that the sender knows.
 
 use std::collections::VecDeque;
 
@@ -6,9 +6,7 @@ use quorate_rules::Incarnations;
 use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, check_version, decode_value, encode_value};
-
-pub const PROTOCOL_VERSION: u8 = 7;
+use crate::{ClusterVersion, DecodeError, decode_value, encode_value};
 
 /// How many of its own earlier vectors an executor still recognizes by hash.
 const HISTORY_LENGTH: usize = 16;
@@ -23,6 +21,8 @@ enum Header {
 
 /// Encodes the incarnations that every packet carries: as a hash if the receiver has shown that it holds the same.
 pub struct HeaderCodec {
+    /// That of the packets to send.
+    pub version: ClusterVersion,
     /// This executor's vectors, newest first. Never empty.
     history: VecDeque<(VectorHash, Incarnations)>,
     peer_hashes: [Option<VectorHash>; MAX_EXECUTOR_COUNT],
@@ -30,7 +30,8 @@ pub struct HeaderCodec {
 
 impl HeaderCodec {
     pub fn new(incarnations: &Incarnations) -> Self {
-        Self { history: [(hash_vector(incarnations), *incarnations)].into(), peer_hashes: Default::default() }
+        let history = [(hash_vector(incarnations), *incarnations)].into();
+        Self { version: ClusterVersion::OLDEST, history, peer_hashes: Default::default() }
     }
 
     pub fn get_incarnations(&self) -> &Incarnations {
@@ -46,7 +47,7 @@ impl HeaderCodec {
         let (hash, incarnations) = &self.history[0];
         let is_known = self.peer_hashes[receiver] == Some(*hash);
         let header = if is_known { Header::Hash(*hash) } else { Header::Full(Box::new(*incarnations)) };
-        encode_value(&(PROTOCOL_VERSION, header), output);
+        encode_value(&(self.version, header), output);
     }
 
     /// Returns the incarnations that `sender` knows, or `None` for an unknown hash; the caller then drops the packet.
@@ -55,7 +56,7 @@ impl HeaderCodec {
         sender: ExecutorIndex,
         input: &mut &[u8],
     ) -> Result<Option<Incarnations>, DecodeError> {
-        check_version(input, PROTOCOL_VERSION)?;
+        ClusterVersion::decode(input)?;
         let (hash, incarnations) = match decode_value(input)? {
             Header::Hash(hash) => (hash, self.history.iter().find(|entry| entry.0 == hash).map(|entry| entry.1)),
             Header::Full(incarnations) => (hash_vector(&incarnations), Some(*incarnations)),

@@ -41,10 +41,10 @@ pub use driver::{
     Ticket,
 };
 pub use frame::{Frame, decode_frame};
-pub use header::{HeaderCodec, PROTOCOL_VERSION};
+pub use header::HeaderCodec;
 pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, StopStatus};
-pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
+pub use log_record::LogRecord;
 pub use membership::Membership;
 pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
 pub use packet::PacketCodec;
@@ -61,8 +61,8 @@ pub use view::View;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    #[error("unsupported format version={actual}, expected={expected}")]
-    Version { actual: u8, expected: u8 },
+    #[error("cluster_version={0}; this binary supports {oldest} to {newest}", oldest = ClusterVersion::OLDEST.0, newest = ClusterVersion::NEWEST.0)]
+    Version(u8),
     #[error("malformed encoding: {0}")]
     Malformed(#[from] postcard::Error),
     #[error("{field}={value} is out of range")]
@@ -111,13 +111,6 @@ pub fn decode_value<'a, T: serde::Deserialize<'a>>(input: &mut &'a [u8]) -> Resu
 /// Returns the first `length` bytes of `input`, and advances `input` past them.
 fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], DecodeError> {
     input.split_off(..length).ok_or(DecodeError::Malformed(postcard::Error::DeserializeUnexpectedEnd))
-}
-
-fn check_version(input: &mut &[u8], expected: u8) -> Result<(), DecodeError> {
-    match decode_value(input)? {
-        actual if actual == expected => Ok(()),
-        actual => Err(DecodeError::Version { actual, expected }),
-    }
 }
 
 fn check_range(field: &'static str, value: usize, max_value: usize) -> Result<(), DecodeError> {

@@ -6,11 +6,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    DecodeError, IntentTerms, PersistentState, RequestSummary, Reservation, SpendingRecord, check_version,
+    ClusterVersion, DecodeError, IntentTerms, PersistentState, RequestSummary, Reservation, SpendingRecord,
     decode_value, encode_value,
 };
-
-pub const LOG_FORMAT_VERSION: u8 = 7;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
@@ -35,12 +33,12 @@ impl LogRecord {
         matches!(self, Self::Outcome(outcome) if outcome.get_signature().is_none())
     }
 
-    pub fn encode(&self, output: &mut Vec<u8>) {
-        encode_value(&(LOG_FORMAT_VERSION, self), output);
+    pub fn encode(&self, version: ClusterVersion, output: &mut Vec<u8>) {
+        encode_value(&(version, self), output);
     }
 
     pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
-        check_version(&mut input, LOG_FORMAT_VERSION)?;
+        ClusterVersion::decode(&mut input)?;
         decode_value(&mut input)
     }
 }

@@ -14,7 +14,8 @@ use quorate_types::{ExecutorIndex, ExecutorSet};
 use crate::dictionary::{Address, Dictionary, EntryIndex, Replica, Replication};
 use crate::request::{IndexedRequest, LAST_REQUEST_TAG, REQUEST_TAG, RequestContext, decode_request};
 use crate::{
-    DecodeError, Delivery, Frame, HeaderCodec, Message, Priority, decode_frame, decode_value, encode_value, take_bytes,
+    ClusterVersion, DecodeError, Delivery, Frame, HeaderCodec, Message, Priority, decode_frame, decode_value,
+    encode_value, take_bytes,
 };
 
 const DEFINITIONS_TAG: u8 = 0x7d;
@@ -84,6 +85,11 @@ impl PacketCodec {
             }
         }
         self.headers.set_incarnations(incarnations);
+    }
+
+    /// Writes later packets in the format of `version`. No packet may be open.
+    pub fn set_version(&mut self, version: ClusterVersion) {
+        self.headers.version = version;
     }
 
     pub fn push_frame(

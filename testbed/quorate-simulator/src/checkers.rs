@@ -39,6 +39,8 @@ pub enum Guarantee {
     /// A stopped executor neither sends nor contributes a vote. Once a majority has confirmed a stop, no executor
     /// sends. Once it is final, nothing lands.
     FinalStop,
+    /// Every start and join that begins after a cluster document was applied ends with it, or with a successor.
+    AppliedDocument,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
     GaplessScan,
     /// No executor raises an alarm without cause.
@@ -86,7 +88,10 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     };
     let cap_error = check_cap(history).err();
     let cap_violation = cap_error.map(|description| Violation { guarantee: Guarantee::SpendingCaps, description });
-    CHECKERS.iter().filter_map(find_violation).chain(cap_violation).collect()
+    let document_error = crate::documents::check_applied_documents(history).err();
+    let document_violation =
+        document_error.map(|description| Violation { guarantee: Guarantee::AppliedDocument, description });
+    CHECKERS.iter().filter_map(find_violation).chain(document_violation).chain(cap_violation).collect()
 }
 
 fn check_at_most_once(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {

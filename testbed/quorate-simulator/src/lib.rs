@@ -9,6 +9,7 @@ mod caps;
 pub mod checkers;
 mod client;
 mod costs;
+mod documents;
 mod environment;
 mod epoch_records;
 mod executor;

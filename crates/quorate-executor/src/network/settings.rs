@@ -17,19 +17,22 @@ fn convert_member(member: &Member) -> PeerSettings {
     }
 }
 
-/// Gives the transport the addresses and keys of `config`. The link to a peer with a new key loses its sessions.
+/// Gives the transport the addresses, the keys and the version of `config`. The link to a peer with a new key loses its sessions.
 pub fn update_peers(config: &ExecutorConfig, socket: &mut PeerSocket, links: &mut PeerLinks, streams: &StreamEndpoint) {
     for peer in links.get_peers().iter() {
         let member = &config.executors[peer];
         socket.set_peer_address(peer, member.peer_address);
         links.set_peer_key(get_monotonic_us(), peer, member.peer_public_key.0, rand::rngs::OsRng.unwrap_err());
     }
+    links.set_version(get_monotonic_us(), config.document.cluster_version);
     streams.set_members(config.executors.iter().map(convert_member).collect());
 }
 
 pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, PeerLinks, StreamEndpoint)> {
     let executors: Vec<_> = config.executors.iter().map(convert_member).collect();
-    let links = PeerLinks::new(&create_link_settings(config)?, get_monotonic_us(), || rand::rngs::OsRng.unwrap_err());
+    let mut links =
+        PeerLinks::new(&create_link_settings(config)?, get_monotonic_us(), || rand::rngs::OsRng.unwrap_err());
+    links.set_version(get_monotonic_us(), config.document.cluster_version);
     let socket = PeerSocket::bind(config.listen.peer, &executors)?;
     let streams = create_stream_endpoint(config, socket.get_link_loads())?;
     Ok((socket, links, streams))

@@ -16,6 +16,7 @@ use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
 use quorate_wire::{CatchUpFrame, CatchUpRequest, CatchUpScope};
 
 use super::Tasks;
+use crate::active_version::get_active_version;
 use crate::failure::exit_with_error;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,7 +39,7 @@ pub(super) struct FramedStream {
 
 impl CatchUpStream for FramedStream {
     async fn send_frame(&mut self, frame: CatchUpFrame) -> io::Result<()> {
-        frame.write_to(&mut self.stream)
+        frame.write_to(get_active_version(), &mut self.stream)
     }
 
     async fn receive_frame(&mut self) -> io::Result<CatchUpFrame> {

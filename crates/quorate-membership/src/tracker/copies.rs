@@ -1,6 +1,6 @@
 //! Decides from whom a start or a join copies, and collects the replies for the [`CopyRules`].
 
-use quorate_rules::{CopyRules, EpochNumber, EpochRecord, LogSequence, Sources};
+use quorate_rules::{CopyRules, DocumentLineage, EpochNumber, EpochRecord, LogSequence, Sources};
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 use quorate_wire::{CatchUpReply, Phase};
 
@@ -37,6 +37,8 @@ pub(super) struct Copies {
     pending_sequence: Option<LogSequence>,
     /// Until this time an operator's override applies.
     pub forced_until_us: u64,
+    /// The cluster document in force.
+    pub document: DocumentLineage,
 }
 
 impl Copies {
@@ -66,11 +68,21 @@ impl MembershipTracker {
         })
     }
 
+    /// The driver has stored the cluster document of `lineage`, and has put it in force.
+    pub fn set_document(&mut self, lineage: DocumentLineage) {
+        self.copies.document = lineage;
+    }
+
+    /// Returns the peers whose replies do not count, because this executor lacks their cluster documents.
+    pub(super) fn find_uncovered_peers(&self) -> ExecutorSet {
+        self.cluster.peers.filter(|peer| self.get_copy(peer).is_some()) - self.find_replied_peers()
+    }
+
     /// Returns the replies of the peers that have stored at least the epoch `min_number`.
     pub(super) fn iter_replies(&self, min_number: EpochNumber) -> impl Iterator<Item = (ExecutorIndex, &CatchUpReply)> {
         self.cluster.peers.iter().filter_map(move |peer| {
             let (terms, reply) = self.get_copy(peer)?;
-            (terms.epoch.number >= min_number).then_some((peer, reply))
+            (terms.epoch.number >= min_number && self.copies.document.covers(reply.document)).then_some((peer, reply))
         })
     }
 
@@ -162,6 +174,9 @@ impl MembershipTracker {
         }
         if self.local.is_activated {
             self.request_copies(now_us);
+        }
+        if let Some(peers) = Some(self.find_uncovered_peers()).filter(|peers| !peers.is_empty()) {
+            return Some(RecoveryWait::Document { peers });
         }
         let (missing, failing) = (self.cluster.peers - self.find_replied_peers(), self.find_failing_peers(now_us));
         Some(match (missing - self.silent).is_empty() {

@@ -12,6 +12,8 @@ pub enum RecoveryWait {
     Heartbeats { missing: ExecutorSet },
     /// Too few peers have sent their state. The copies from `failing` keep failing.
     Replies { missing: ExecutorSet, failing: ExecutorSet },
+    /// These peers have replied, and hold a cluster document that this executor lacks.
+    Document { peers: ExecutorSet },
     /// The sources may lack a refusal that the members `missing` have.
     Members { missing: ExecutorSet },
     /// Without the replies of `missing`, an epoch record must name the incarnation.
@@ -35,6 +37,9 @@ impl RecoveryWait {
                 format!("copying the peers' state; no reply yet from {}", join_names(missing))
             }
             Self::Replies { failing, .. } => format!("the copies from {} keep failing", join_names(failing)),
+            Self::Document { peers } => {
+                format!("waiting for the cluster document of {}; if that lasts, run `quorate apply`", join_names(peers))
+            }
             Self::Members { missing } if missing.is_empty() => {
                 "no member has an intact data directory; restore one, or see `quorate recover --help`".to_owned()
             }

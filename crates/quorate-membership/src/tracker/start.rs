@@ -219,6 +219,9 @@ impl MembershipTracker {
     }
 
     fn describe_start_wait(&self, now_us: u64, replied: ExecutorSet) -> RecoveryWait {
+        if let Some(peers) = Some(self.find_uncovered_peers()).filter(|peers| !peers.is_empty()) {
+            return RecoveryWait::Document { peers };
+        }
         let (missing, failing) = (self.cluster.peers - replied, self.find_failing_peers(now_us));
         if replied.len() + 1 < self.cluster.get_quorum_size() || !(missing - self.silent - failing).is_empty() {
             return RecoveryWait::Replies { missing, failing };

@@ -86,6 +86,7 @@ impl MembershipTracker {
             retention_watermark: self.progress.retention_watermark,
             refusal_positions,
             stops: self.progress.stops,
+            document: self.copies.document.id,
         }
     }
 

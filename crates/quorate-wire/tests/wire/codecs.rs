@@ -35,7 +35,7 @@ proptest! {
         let terms = IntentTerms { key: outcome.key, kind: IntentKind::from_bound_slot(outcome.pinned_slot), deadline_ms };
         for log_record in [LogRecord::Outcome(outcome.clone()), LogRecord::Intent { terms, record: record.clone(), requests: Default::default(), refusal: None, reservations: Default::default() }] {
             let mut bytes = Vec::new();
-            log_record.encode(&mut bytes);
+            log_record.encode(quorate_wire::ClusterVersion::NEWEST, &mut bytes);
             prop_assert_eq!(LogRecord::decode(&bytes), Ok(log_record));
         }
         let outcome = Message::Outcome { outcome: Box::new(outcome), is_synced: true, is_ingress: false };
@@ -57,10 +57,10 @@ proptest! {
     }
 
     #[test]
-    fn other_format_version_is_rejected(version in 8..=u8::MAX, mut bytes: Vec<u8>) {
+    fn other_format_version_is_rejected(version in 9..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
-        prop_assert_eq!(LogRecord::decode(&bytes), Err(DecodeError::Version { actual: version, expected: 7 }));
-        let error = DecodeError::Version { actual: version, expected: 7 };
+        prop_assert_eq!(LogRecord::decode(&bytes), Err(DecodeError::Version(version)));
+        let error = DecodeError::Version(version);
         prop_assert_eq!(HeaderCodec::new(&Incarnations::default()).decode_header(1, &mut &bytes[..]), Err(error));
     }
 }

@@ -266,7 +266,7 @@ fn encodings_match_the_golden_vectors() {
         ..PersistentState::default()
     };
     for record in list_log_records().into_iter().chain([LogRecord::PersistentState(Box::new(progress))]) {
-        let bytes = collect_bytes(|bytes| record.encode(bytes));
+        let bytes = collect_bytes(|bytes| record.encode(quorate_wire::ClusterVersion::NEWEST, bytes));
         assert_eq!(LogRecord::decode(&bytes), Ok(record));
         encodings.push(("log_record", bytes));
     }
@@ -282,6 +282,7 @@ fn encodings_match_the_golden_vectors() {
         retention_watermark: 3,
     };
     let reply = CatchUpReply {
+        document: quorate_rules::DocumentId { version: 300, hash: [9; 8] },
         incarnations: INCARNATIONS,
         phase: Phase::Recovering,
         epochs: EPOCHS,

@@ -87,7 +87,10 @@ pub fn read_arrivals(deployment: &Deployment) -> HashMap<IntentKey, Vec<Arrival>
     let mut arrivals_by_key: HashMap<_, Vec<_>> = HashMap::new();
     for arrival in LedgerRecords::open(&deployment.get_path("ledger")).unwrap().read_arrivals().unwrap() {
         let arrival = arrival.unwrap();
-        arrivals_by_key.entry(arrival.intent_key.unwrap()).or_default().push(arrival);
+        // An epoch record has no intent key.
+        if let Some(intent_key) = arrival.intent_key {
+            arrivals_by_key.entry(intent_key).or_default().push(arrival);
+        }
     }
     arrivals_by_key
 }

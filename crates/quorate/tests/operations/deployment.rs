@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use quorate_client::proto::ExecutorStatus;
 use quorate_client::{ClientOptions, ExecutorClient};
 use quorate_cluster::ClusterPermit;
 use quorate_cluster::emulator::PortAllocator;
+use quorate_config::ExecutorFile;
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
@@ -42,6 +44,7 @@ pub struct Deployment {
     pub directory: TempDir,
     /// The binary that an executor's next start runs.
     pub installed_binary: PathBuf,
+    pub operator_binary: PathBuf,
     /// Keeps other tests off the ports while an executor restarts.
     ports: PortAllocator,
     _permit: ClusterPermit,
@@ -67,14 +70,16 @@ pub fn copy_directory(source: &Path, destination: &Path) {
 
 impl Deployment {
     pub async fn start() -> Self {
-        Self::start_with(BINARY.into(), None).await
+        Self::start_with(None).await
     }
 
     /// `last_address` moves the last executor from 127.0.0.1. `localhost` does not resolve to it, so its API has no TLS.
-    pub async fn start_with(installed_binary: PathBuf, last_address: Option<&str>) -> Self {
+    pub async fn start_with(last_address: Option<&str>) -> Self {
         let (_permit, directory) = (ClusterPermit::acquire().await, tempfile::tempdir().unwrap());
         let (ports, executors) = (PortAllocator::new(directory.path()), Default::default());
-        let mut deployment = Self { executors, ledger: None, directory, installed_binary, ports, _permit };
+        let (installed_binary, operator_binary) = (BINARY.into(), BINARY.into());
+        let mut deployment =
+            Self { executors, ledger: None, directory, installed_binary, operator_binary, ports, _permit };
         let data_root = deployment.get_path("var");
         let mut take_port = || deployment.ports.allocate_address().unwrap().port();
         let [submission, feed] = [(); 2].map(|()| format!("127.0.0.1:{}", take_port()));
@@ -139,7 +144,7 @@ impl Deployment {
 
     /// Runs a command on the operator's machine, checks its exit code and returns its output.
     pub fn run_quorate_expecting(&self, expected_exit_code: i32, arguments: &str) -> String {
-        let output = self.create_command(BINARY.as_ref(), arguments).output().unwrap();
+        let output = self.create_command(&self.operator_binary, arguments).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert_eq!(output.status.code(), Some(expected_exit_code), "quorate {arguments}: {text}");
         text
@@ -175,13 +180,34 @@ impl Deployment {
         assert_eq!(process.0.wait().unwrap().code(), Some(0), "exit code of {}", EXECUTOR_NAMES[index]);
     }
 
+    /// Waits until the executor exits with an error, and returns its log.
+    pub async fn wait_for_failure(&mut self, index: usize) -> String {
+        let mut process = self.executors[index].take().expect("the executor runs");
+        wait_until("the executor exits", async || process.0.try_wait().unwrap().is_some()).await;
+        assert_eq!(process.0.wait().unwrap().code(), Some(1), "exit code of {}", EXECUTOR_NAMES[index]);
+        self.read_log(index)
+    }
+
+    pub fn read_log(&self, index: usize) -> String {
+        fs::read_to_string(self.get_path(&format!("{}.log", EXECUTOR_NAMES[index]))).unwrap()
+    }
+
+    /// Returns the `executor.toml` on the executor's machine.
+    pub fn load_file(&self, index: usize) -> ExecutorFile {
+        ExecutorFile::load(&self.get_path(&format!("etc/{}/executor.toml", EXECUTOR_NAMES[index]))).unwrap()
+    }
+
+    pub fn allocate_port(&mut self) -> u16 {
+        self.ports.allocate_address().unwrap().port()
+    }
+
     pub fn kill_executor(&mut self, index: usize) {
         self.executors[index] = None;
     }
 
     /// The rolling restart: for each running executor, copy its configuration, restart it, and wait.
-    pub async fn restart_executors(&mut self) {
-        for index in 0..EXECUTOR_NAMES.len() {
+    pub async fn restart_executors(&mut self, indexes: Range<usize>) {
+        for index in indexes {
             if self.executors[index].is_some() {
                 self.copy_configuration(index);
                 self.stop_executor(index).await;

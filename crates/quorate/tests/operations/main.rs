@@ -6,3 +6,4 @@
 mod bot;
 mod deployment;
 mod procedures;
+mod upgrades;

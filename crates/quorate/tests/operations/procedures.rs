@@ -7,7 +7,7 @@ use quorate_client::{Client, ClientError, ClientOptions, ExecutorClient, Intent,
 use quorate_types::IntentKey;
 
 use crate::bot::{Bot, Call, INITIAL_CALL_COUNT, assert_zero_misses, create_intent, read_arrivals};
-use crate::deployment::{BINARY, Deployment, EXECUTOR_NAMES, copy_directory, wait_until};
+use crate::deployment::{Deployment, EXECUTOR_NAMES, copy_directory, wait_until};
 
 const LIFETIME_SLOTS: u64 = 8;
 
@@ -20,29 +20,16 @@ async fn assert_outcomes_are_stored(deployment: &Deployment, index: usize, histo
     }
 }
 
-/// QUORATE_PREVIOUS_BINARY names the release from which to upgrade; the default is this build.
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn rolling_upgrade_misses_no_trigger() {
-    let previous_binary = std::env::var_os("QUORATE_PREVIOUS_BINARY").unwrap_or(BINARY.into());
-    let mut deployment = Deployment::start_with(previous_binary.into(), None).await;
-    let options = deployment.load_client_options("bot");
-    assert!(options.endpoints.iter().all(|endpoint| endpoint.url.starts_with("https://")));
-    let bot = Bot::start("bot", options).await;
-    deployment.installed_binary = BINARY.into();
-    deployment.restart_executors().await;
-    assert_zero_misses(&deployment, &bot.stop().await).await;
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn replaced_machine_catches_up_and_the_old_one_is_refused() {
     const INDEX: usize = 4;
-    let mut deployment = Deployment::start_with(BINARY.into(), Some("127.0.0.2")).await;
+    let mut deployment = Deployment::start_with(Some("127.0.0.2")).await;
     let old_options = deployment.load_client_options("bot");
     let old_bot = Bot::start("old", old_options.clone()).await;
 
     deployment.kill_executor(INDEX);
     deployment.run_quorate("replace ap-1 --address 127.0.0.1 --api-host localhost");
-    deployment.restart_executors().await;
+    deployment.run_quorate("apply --timeout-s=60");
 
     // The old machine boots again, with its old keys and disk.
     deployment.start_executor(INDEX);
@@ -65,6 +52,33 @@ async fn replaced_machine_catches_up_and_the_old_one_is_refused() {
     history.extend(new_bot.stop().await);
     assert_outcomes_are_stored(&deployment, INDEX, &history[..INITIAL_CALL_COUNT]).await;
     assert_zero_misses(&deployment, &history).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn machine_changes_its_ports_and_then_its_keys_without_a_restart_of_the_others() {
+    const INDEX: usize = 4;
+    let mut deployment = Deployment::start().await;
+    let bot = Bot::start("bot", deployment.load_client_options("bot")).await;
+    let (path, listen) = (deployment.get_path("cluster/cluster.toml"), deployment.load_file(INDEX).listen);
+    let mut text = fs::read_to_string(&path).unwrap();
+    for port in [listen.peer.port(), listen.catch_up.port()] {
+        text = text.replace(&format!("_port = {port}\n"), &format!("_port = {}\n", deployment.allocate_port()));
+    }
+    fs::write(path, text).unwrap();
+    assert!(deployment.run_quorate("apply --timeout-s=60").contains("Copy executors/ap-1 to its machine"));
+    deployment.copy_configuration(INDEX);
+    deployment.stop_executor(INDEX).await;
+    deployment.start_executor(INDEX);
+    deployment.wait_until_healthy().await;
+    assert_ne!(deployment.load_file(INDEX).listen.peer, listen.peer);
+
+    deployment.run_quorate("replace ap-1 --address 127.0.0.1");
+    deployment.copy_configuration(INDEX);
+    assert!(deployment.wait_for_failure(INDEX).await.contains("has been replaced or needs its new files"));
+    deployment.run_quorate("apply --timeout-s=60");
+    deployment.start_executor(INDEX);
+    deployment.wait_until_healthy().await;
+    assert_zero_misses(&deployment, &bot.stop().await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -106,7 +120,6 @@ async fn probe_token(options: &ClientOptions) -> Vec<String> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn token_is_rotated_without_a_restart() {
     let deployment = Deployment::start().await;
-    let copy_tokens = || (0..EXECUTOR_NAMES.len()).for_each(|index| deployment.copy_configuration(index));
     let old_options = deployment.load_client_options("bot");
     let old_bot = Bot::start("old", old_options.clone()).await;
     // An intent on a stream that breaks is in doubt until this timeout.
@@ -116,14 +129,15 @@ async fn token_is_rotated_without_a_restart() {
     deployment.run_quorate("token rotate bot");
     let new_options = deployment.load_client_options("bot");
     assert_eq!(probe_token(&new_options).await, ["unauthenticated"; 5]);
-    copy_tokens();
+    // The other executors get the document from this one.
+    deployment.copy_configuration(0);
     wait_until("the new token is accepted", async || probe_token(&new_options).await == ["accepted"; 5]).await;
     let new_bot = Bot::start("new", new_options).await;
     let mut history = old_bot.stop().await;
 
     deployment.run_quorate("token revoke bot --previous");
-    copy_tokens();
-    wait_until("the old token is refused", async || probe_token(&old_options).await == ["unauthenticated"; 5]).await;
+    deployment.run_quorate("apply --timeout-s=60");
+    assert_eq!(probe_token(&old_options).await, ["unauthenticated"; 5]);
     // The revocation also applies to a stream that was opened before it.
     let answer = open_client.submit(&create_intent("revoked", 0)).await;
     assert!(answer.is_err(), "{answer:?}");

@@ -29,7 +29,9 @@ fn record_shared_history(directory: &DataDirectory, outcome_count: u64) -> Resul
         ..PersistentState::from_init()
     };
     let mut batch = RecordBatch::new();
-    batch.push_with(|output| LogRecord::PersistentState(Box::new(progress)).encode(output));
+    batch.push_with(|output| {
+        LogRecord::PersistentState(Box::new(progress)).encode(quorate_wire::ClusterVersion::NEWEST, output)
+    });
     let (log, _) = Log::open(directory, SilentListener)?;
     log.append(&batch);
     Ok(log.sync()?)

@@ -24,7 +24,7 @@ pub(crate) struct Log {
 impl Log {
     pub fn append_record(&mut self, record: &LogRecord) {
         let mut bytes = Vec::with_capacity(128);
-        record.encode(&mut bytes);
+        record.encode(quorate_wire::ClusterVersion::NEWEST, &mut bytes);
         self.records.push(bytes);
     }
 
@@ -199,6 +199,8 @@ pub(crate) struct Disk {
     /// False after a wipe or a corruption.
     pub is_formatted: bool,
     pub is_stopped: bool,
+    /// The default stands for the first document, which the operator's copy supplies after a wipe.
+    pub document: std::sync::Arc<quorate_wire::HeldDocument>,
     pub log: Log,
     pub store: Store,
 }

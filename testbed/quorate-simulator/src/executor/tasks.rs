@@ -39,7 +39,8 @@ impl Process {
             Task::FetchState { peer, request } => self.fetch_state(environment, peer, *request),
             Task::ScanBlocks { followed_slot } => self.scan_blocks(environment, followed_slot),
             Task::Activate => self.spawn(async |node| node.activate().await),
-            Task::AdoptDocument(_) | Task::ReportWait(_) => {}
+            Task::AdoptDocument(bytes) => self.store_download(environment, &bytes),
+            Task::ReportWait(_) => {}
         }
     }
 

@@ -37,6 +37,8 @@ const CHAIN_SEED_PERIOD: u64 = 5;
 const TOKEN_SEED_PERIOD: u64 = 3;
 /// Every seed that is a multiple of this number runs without the retention's grace, so that more intents meet the floor.
 const NO_GRACE_SEED_PERIOD: u64 = 2;
+/// One in this many seeds has cluster documents.
+const DOCUMENT_SEED_PERIOD: u64 = 7;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
@@ -81,6 +83,9 @@ impl Scenario {
         generator.add_faults(&mut scenario);
         if seed % TOKEN_SEED_PERIOD == 1 {
             generator.add_tokens(&mut scenario);
+        }
+        if seed % DOCUMENT_SEED_PERIOD == 3 {
+            generator.add_documents(&mut scenario);
         }
         scenario
     }
@@ -211,6 +216,13 @@ impl Generator {
                 trigger.token = Some(choose(&mut self.random, &[capped, capped, other]));
                 trigger.compute_unit_price = NonZeroU8::new(choose(&mut self.random, &[0, 0, 1, 2]));
             }
+        }
+    }
+
+    fn add_documents(&mut self, scenario: &mut Scenario) {
+        for _ in 0..self.random.random_range(1..6) {
+            let step = Step::SignDocument { targets: self.draw_subset(), is_outdated: self.random.random_bool(0.15) };
+            scenario.steps.push((self.draw_time_us(), step));
         }
     }
 

@@ -17,6 +17,11 @@ const PROBE_INTENT_NUMBER: u64 = 1 << 32;
 pub enum Step {
     Fire(Trigger),
     TakeSnapshot,
+    /// See [`World::apply_document`].
+    SignDocument {
+        targets: ExecutorSet,
+        is_outdated: bool,
+    },
     /// Applies the fault with this index in [`Scenario::faults`].
     Apply(usize),
     Undo(usize),
@@ -84,10 +89,12 @@ impl Scenario {
             match *step {
                 Step::Fire(trigger) => _ = world.fire_trigger(&trigger),
                 Step::TakeSnapshot => _ = world.take_snapshot(),
+                Step::SignDocument { targets, is_outdated } => _ = world.apply_document(targets, is_outdated),
                 Step::Apply(index) => fault_ids[index] = Some(world.apply_fault(self.faults[index])),
                 Step::Undo(index) => fault_ids[index].into_iter().for_each(|id| world.undo_fault(id)),
             }
         }
+        world.settle_documents(30 * SECOND + 3 * world.get_history().ledger.get_max_settlement_us())?;
         world.await_quiescence()?;
         self.probe_cluster(world)?;
         world.drain_cap()

@@ -13,6 +13,7 @@ mod cold_starts;
 mod collisions;
 mod copies;
 mod damage;
+mod documents;
 mod emergency_stop;
 mod epochs;
 mod fee_payer_changes;

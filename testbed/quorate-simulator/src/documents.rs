@@ -1,0 +1,119 @@
+//! The cluster documents that a simulated operator signs, and the check that an applied one is never undone.
+
+use std::sync::Arc;
+
+use quorate_rules::{DocumentId, DocumentLineage};
+use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_wire::HeldDocument;
+use rand::Rng;
+
+use crate::environment::Event;
+use crate::executor::Input;
+use crate::{History, World};
+
+/// Up to two windows of chunks.
+const MAX_DOCUMENT_BYTES: usize = 50_000;
+
+#[derive(Clone, Debug, Default)]
+pub struct DocumentHistory {
+    /// In the order of signing. The byte at index 0 of each is its index here.
+    pub signed: Vec<Arc<HeldDocument>>,
+    /// Each time at which an executor found that no member lacks a document.
+    pub applied: Vec<(u64, DocumentId)>,
+    pub holdings: Vec<Holding>,
+}
+
+/// The document of an executor at a moment when it became able to vote, or to serve as a synced source.
+#[derive(Clone, Debug)]
+pub struct Holding {
+    pub executor: ExecutorIndex,
+    /// When its process started, or when it was last seen not to be a member.
+    pub began_us: u64,
+    pub document: DocumentId,
+}
+
+impl DocumentHistory {
+    fn descends_from(&self, id: DocumentId, ancestor: DocumentId) -> bool {
+        let document = self.signed.iter().find(|document| document.lineage.id == id);
+        id == ancestor || document.is_some_and(|own| own.lineage.ancestors.contains(&ancestor))
+    }
+}
+
+pub(crate) fn check_applied_documents(history: &History) -> Result<(), String> {
+    let documents = &history.documents;
+    for &(applied_us, id) in &documents.applied {
+        let lacks_document =
+            |holding: &&Holding| holding.began_us > applied_us && !documents.descends_from(holding.document, id);
+        if let Some(holding) = documents.holdings.iter().find(lacks_document) {
+            return Err(format!("document {id} was applied at time_us={applied_us}, and is undone by {holding:?}"));
+        }
+        let is_related = |other: DocumentId| documents.descends_from(id, other) || documents.descends_from(other, id);
+        if let Some((_, other)) = documents.applied.iter().find(|(_, other)| !is_related(*other)) {
+            return Err(format!("documents {id} and {other} were both applied, and neither descends from the other"));
+        }
+    }
+    Ok(())
+}
+
+impl World {
+    /// Signs a document and offers it to those of `targets` that run, which wait for the members as for `quorate apply`.
+    /// The signer has seen every earlier document, except the last one if it `is_outdated`.
+    pub fn apply_document(&mut self, targets: ExecutorSet, is_outdated: bool) -> DocumentId {
+        let (first, signed) = (DocumentLineage::default(), &self.environment.history.documents.signed);
+        let seen = &signed[..signed.len().saturating_sub(is_outdated.into())];
+        let parents = Vec::from_iter(seen.iter().map(|document| &document.lineage).chain([&first]));
+        let (version, ancestors) = DocumentLineage::compute_successor(&parents);
+        let (index, random) = (signed.len() as u8, &mut self.environment.random);
+        let id = DocumentId { version, hash: random.random() };
+        let length = 1 + (random.random_range(0..MAX_DOCUMENT_BYTES) >> random.random_range(0..8));
+        let bytes = (0..length).map(|offset| if offset == 0 { index } else { (offset % 251) as u8 }).collect();
+        self.environment
+            .history
+            .documents
+            .signed
+            .push(Arc::new(HeldDocument { lineage: DocumentLineage { id, ancestors }, bytes }));
+        self.offer_last_document(targets);
+        id
+    }
+
+    /// Repeats the last [`World::apply_document`] at `targets`.
+    pub fn offer_last_document(&mut self, targets: ExecutorSet) {
+        let document = self.environment.history.documents.signed.last().cloned().expect("a document was signed");
+        for target in targets.iter() {
+            let input = Input::Document { document: Arc::clone(&document), is_awaited: true };
+            self.environment.schedule_event(0, Event::Machine(target, input));
+        }
+    }
+
+    /// Returns the running executors that hold exactly the document `id`.
+    pub fn find_document_holders(&self, id: DocumentId) -> ExecutorSet {
+        let all = self.get_settings().topology.get_all_executors();
+        all.filter(|index| self.find_process(index).is_some_and(|process| process.get_disk().document.lineage.id == id))
+    }
+
+    pub fn is_document_applied(&self, id: DocumentId) -> bool {
+        self.get_history().documents.applied.iter().any(|&(_, applied)| applied == id)
+    }
+
+    /// Puts a document that supersedes all others in force, if there are any, as an operator does after a fault.
+    pub(crate) fn settle_documents(&mut self, timeout_us: u64) -> Result<(), String> {
+        let all = self.get_settings().topology.get_all_executors();
+        if self.get_history().documents.signed.is_empty() {
+            return Ok(());
+        }
+        let id = self.apply_document(ExecutorSet::EMPTY, false);
+        let end_us = self.get_time_us() + timeout_us;
+        while !self.is_document_applied(id) || self.find_document_holders(id) != all {
+            if self.get_time_us() > end_us {
+                return Err(format!("document {id} has only the holders {:?}", self.find_document_holders(id)));
+            }
+            self.restart_exited_executors();
+            // One executor suffices, because the others download the document.
+            self.offer_last_document(
+                all.iter().find(|&index| self.find_process(index).is_some()).into_iter().collect(),
+            );
+            self.run_for(crate::SECOND / 2);
+        }
+        Ok(())
+    }
+}
