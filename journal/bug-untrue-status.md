@@ -34,3 +34,18 @@ An independent tester (a model) found the first three, and the models' own revie
 | An executor without the ledger judged an earlier default fee payer | Its own ledger slot was frozen. | It takes the default pin if that is newer. | `executor_without_the_ledger_judges_the_default_fee_payer_of_the_present_pin` |
 
 A cap whose rest pays the smallest fee, but not a bot's priority fee, is no problem in `status`: an intent without that fee would land.
+
+## The status page
+
+An independent tester (a model) saw seven untrue or unhelpful statements in a browser. Most had one cause: the page presented one executor's
+view as the cluster's.
+
+| The page said | Fix |
+| --- | --- |
+| Three healthy peers are overloaded, at an executor whose own links are slow. | The health monitor attributes the slowness of several links to their common end. |
+| "No vote has differed", beside a banner about a divergent executor | A health report carries the differing field, so every executor can show it. |
+| The cluster refused 0/s and then 116/s, across a partition at 10/s. | A sample from a time at which the executor was not current is a gap in the chart. |
+| "Another executor may still serve" after a confirmed stop; "Sent 0" | The texts follow the cause, and counts say whose they are. |
+| "Failed to fetch", "signal timed out" | Each error names its cause, and a rate limit slows the polling. |
+
+`tests/interop/test_status_page.py` has these cases, and loads the page over HTTPS with `ca.pem`.
