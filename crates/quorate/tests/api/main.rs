@@ -12,4 +12,5 @@ mod faults;
 mod fee_payers;
 mod health;
 mod intents;
+mod refusals;
 mod spending;

@@ -1,20 +1,20 @@
-//! All executors give one refusal the same reason.
+//! All executors give one refusal the same value, which every member has accepted.
 
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Trigger, World};
-use quorate_types::{ExecutorIndex, OutcomeStatus, RefusalReason};
+use quorate_types::{ExecutorIndex, ExecutorSet, OutcomeStatus, RefusalReason};
 
 use crate::collisions::start_global_world;
 use crate::fixture::*;
 
 /// Returns whether the executors in `indexes` have stored the same outcomes, which are `count` refusals.
 fn have_equal_refusals(world: &World, indexes: &[ExecutorIndex], count: usize) -> bool {
-    let list_statuses = |&index: &ExecutorIndex| {
+    let list_refusals = |&index: &ExecutorIndex| {
         let mut outcomes = world.list_outcomes(index);
         assert!(outcomes.len() == count && outcomes.iter().all(|outcome| outcome.get_signature().is_none()));
         outcomes.sort_by_key(|outcome| outcome.key);
-        outcomes.into_iter().map(|outcome| outcome.status).collect::<Vec<_>>()
+        outcomes
     };
-    indexes.iter().all(|index| list_statuses(index) == list_statuses(&indexes[0]))
+    indexes.iter().all(|index| list_refusals(index) == list_refusals(&indexes[0]))
 }
 
 #[test]
@@ -70,10 +70,9 @@ fn stop_of_a_minority_is_not_the_reason_of_a_refusal_with_another_cause() {
     assert_eq!(await_outcome(&mut world, call).status, expected);
 }
 
-/// See `bug-refusal-reasons-differ.md`. A proves the refusal from the closes of A, B and C, and E from those of C, D and E.
+/// A proves the refusal from the closes of A, B and C, and E from those of C, D and E.
 #[test]
-#[should_panic(expected = "the reasons differ")]
-fn known_issue_provers_that_cannot_reach_each_other_give_different_reasons() {
+fn provers_that_cannot_reach_each_other_give_the_same_reason() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([A, B]));
     world.run_for(SECOND);
@@ -84,4 +83,49 @@ fn known_issue_provers_that_cannot_reach_each_other_give_different_reasons() {
     world.run_for(SECOND);
     finish_run(&mut world);
     assert!(have_equal_refusals(&world, &ALL, 1), "the reasons differ");
+}
+
+fn create_healthy_trigger(ingress: ExecutorIndex) -> Trigger {
+    Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(ingress) }
+}
+
+#[test]
+fn refusal_takes_two_round_trips_to_the_farthest_member() {
+    let mut world = start_global_world();
+    let call = world.fire_trigger(&Trigger { window_ms: 60_000, ..create_healthy_trigger(A) });
+    assert!(world.wait_until(350 * MS, |world| world.get_result(call).is_some()));
+    assert_eq!(
+        get_intent(&world).acceptances.iter().map(|acceptance| acceptance.0).collect::<ExecutorSet>(),
+        to_set(&ALL)
+    );
+    finish_run(&mut world);
+}
+
+/// The member's heartbeats arrive, so only its close is missing.
+#[test]
+fn no_executor_stores_a_refusal_before_every_member_has_accepted_it() {
+    let mut world = start_world(create_settings());
+    drop_messages(&mut world, &ALL, &[E]);
+    let call = world.fire_trigger(&create_healthy_trigger(A));
+    world.run_for(SECOND);
+    assert_eq!((world.get_result(call), get_intent(&world).refusal_holders), (None, ExecutorSet::EMPTY));
+    finish_run(&mut world);
+    assert!(have_equal_refusals(&world, &ALL, 1));
+}
+
+#[test]
+fn refusal_that_only_its_prover_has_stored_keeps_its_value_after_that_disk_is_lost() {
+    let mut world = start_world(create_settings());
+    let call = world.fire_trigger(&Trigger { settles: true, ..create_trigger(A) });
+    assert!(world.wait_until(SECOND, |world| get_intent(world).acceptances.len() == ALL.len()));
+    let loss = drop_messages(&mut world, &[A], &ALL);
+    let refusal = await_outcome(&mut world, call);
+    assert_eq!(get_intent(&world).refusal_holders, to_set(&[A]));
+    let wipe = world.apply_fault(FaultKind::Wipe.with_targets([A]));
+    world.run_for(SECOND);
+    restart_executor(&mut world, B, FaultKind::PowerLoss);
+    [loss, wipe].into_iter().for_each(|fault| world.undo_fault(fault));
+    let call = world.fire_trigger(&create_healthy_trigger(C));
+    assert_eq!(await_outcome(&mut world, call), refusal);
+    finish_run(&mut world);
 }
