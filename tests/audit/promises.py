@@ -87,7 +87,7 @@ def list_cause_tests(intent: Intent, landing: Landing) -> list[tuple[str, Callab
     opened_after = intent.history.slot_end_bounds.get(landing.slot - 1, (0.0, 0.0))[0]
     ended_before = intent.history.slot_end_bounds[landing.slot][1]
 
-    def has_same_bytes(exchange: Exchange) -> bool:
+    def is_same_version(exchange: Exchange) -> bool:
         assert exchange.request is not None
         is_same_pin = get_requested_pin(exchange.request) in (None, landing.pinned_slot)
         is_same_action = get_action_label(exchange.request) == landing.action_label
@@ -111,7 +111,7 @@ def list_cause_tests(intent: Intent, landing: Landing) -> list[tuple[str, Callab
         )
 
     return [
-        ("requested_bytes", has_same_bytes),
+        ("requested_bytes", is_same_version),
         ("error_has_no_effect", lambda exchange: not exchange.is_rejected()),
         ("silent_minority", is_outside("minority")),
         ("silent_minority", is_outside("one_way")),

@@ -21,9 +21,14 @@ impl Version {
         Self { request_hash, digest: built.digest, expiry_slot: built.expiry_slot, fingerprint: built.fingerprint }
     }
 
-    /// Compares what identifies the bytes. The fingerprint may differ in inputs that had no effect on them.
+    /// Requests that differ only in their tokens or labels give the same bytes.
     pub fn has_same_bytes(&self, other: &Self) -> bool {
-        self.digest == other.digest && self.request_hash == other.request_hash
+        self.digest == other.digest
+    }
+
+    /// Compares the request and the bytes. The fingerprint may differ in inputs that had no effect on them.
+    pub fn is_same_version(&self, other: &Self) -> bool {
+        self.request_hash == other.request_hash && self.has_same_bytes(other)
     }
 
     /// Returns the first differing field if both versions are builds of one request with different bytes.

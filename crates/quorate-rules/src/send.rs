@@ -32,7 +32,10 @@ impl CertifiedTransaction {
         built: &BuiltTransaction,
         window: SendWindow,
     ) -> Option<Self> {
-        let is_certified = Version::from_build(request_hash, built).has_same_bytes(&certificate.version);
+        let version = Version::from_build(request_hash, built);
+        let is_certified = version.has_same_bytes(&certificate.version)
+            && (certificate.is_for_bytes_only && built.charge.is_empty()
+                || request_hash == certificate.version.request_hash);
         let deadline_us = window.deadline_ms.min(request.deadline_ms).saturating_mul(1000);
         let last_send_us = deadline_us.saturating_sub(window.transit_us);
         (is_certified && !request.flags.is_dry_run && window.time_us? <= last_send_us).then(|| Self {

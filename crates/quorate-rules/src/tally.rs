@@ -7,13 +7,15 @@ use crate::{Close, MAX_ROUND_COUNT, Quorums, Record, Version, Vote};
 
 /// A quorum of votes of one round for one version, none of which excludes another's voter.
 ///
-/// Only [`Tally::find_certificate`] creates one.
+/// Only [`Tally::find_certificate`] and [`Tally::find_byte_certificate`] create one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[non_exhaustive]
 pub struct Certificate {
     pub version: Version,
     pub round: usize,
     pub voters: ExecutorSet,
+    /// The votes name several requests with the bytes of `version`, so the token and the label are still open.
+    pub is_for_bytes_only: bool,
 }
 
 /// The versions for which the votes not yet known could still complete a certificate.
@@ -21,6 +23,8 @@ pub struct Certificate {
 pub enum Viability {
     None,
     One(Version),
+    /// No version is, but the bytes of this one are, from the votes for several requests.
+    Bytes(Version),
     /// Two or more, or any version that nobody has seen.
     Many,
 }
@@ -30,15 +34,17 @@ impl Viability {
     pub fn permits(&self, version: &Version) -> bool {
         match self {
             Self::None => true,
-            Self::One(viable) => viable.has_same_bytes(version),
+            Self::One(viable) => viable.is_same_version(version),
+            Self::Bytes(viable) => viable.has_same_bytes(version),
             Self::Many => false,
         }
     }
 
     fn compute_union(self, other: Self) -> Self {
-        match other {
-            Self::None => self,
-            Self::One(version) if self.permits(&version) => other,
+        match (self, other) {
+            (only, Self::None) | (Self::None, only) => only,
+            (_, Self::One(version)) if self.permits(&version) => other,
+            (Self::One(version) | Self::Bytes(version), Self::Bytes(_)) if other.permits(&version) => self,
             _ => Self::Many,
         }
     }
@@ -127,7 +133,7 @@ impl Tally {
     }
 
     fn intern_version(&mut self, version: Version) -> u8 {
-        let index = self.versions.iter().position(|known| known.has_same_bytes(&version)).unwrap_or_else(|| {
+        let index = self.versions.iter().position(|known| known.is_same_version(&version)).unwrap_or_else(|| {
             self.versions.push(version);
             self.versions.len() - 1
         });
@@ -188,18 +194,30 @@ impl Tally {
     /// Returns the executors that are known to have voted for `version` in `round`.
     pub fn find_voters(&self, round: usize, version: &Version) -> ExecutorSet {
         self.authors
-            .filter(|author| self.get_vote(author, round).is_some_and(|vote| vote.version.has_same_bytes(version)))
+            .filter(|author| self.get_vote(author, round).is_some_and(|vote| vote.version.is_same_version(version)))
     }
 
+    /// Returns a certificate whose votes name one request.
     pub fn find_certificate(&self, quorums: &Quorums) -> Option<Certificate> {
+        self.find_matching_quorum(quorums, false)
+    }
+
+    /// Returns a certificate whose votes name several requests with equal bytes.
+    pub fn find_byte_certificate(&self, quorums: &Quorums) -> Option<Certificate> {
+        (self.versions.len() > 1).then(|| self.find_matching_quorum(quorums, true))?
+    }
+
+    fn find_matching_quorum(&self, quorums: &Quorums, is_for_bytes_only: bool) -> Option<Certificate> {
         if self.authors.len() < quorums.get_size() {
             return None;
         }
         (0..self.get_max_round_count()).find_map(|round| {
             let entered = self.authors.filter(|author| round < self.get_round_count(author));
             quorums.iter().filter(|&voters| (voters - entered).is_empty()).find_map(|voters| {
-                match self.evaluate_quorum(voters, round) {
-                    Viability::One(version) => Some(Certificate { version, round, voters }),
+                match (self.evaluate_quorum(voters, round), is_for_bytes_only) {
+                    (Viability::One(version), false) | (Viability::Bytes(version), true) => {
+                        Some(Certificate { version, round, voters, is_for_bytes_only })
+                    }
                     _ => None,
                 }
             })
@@ -208,14 +226,25 @@ impl Tally {
 
     /// Returns what `quorum` could still certify in `round`.
     fn evaluate_quorum(&self, quorum: ExecutorSet, round: usize) -> Viability {
-        let mut agreed_number = None;
+        let get_version = |number: u8| &self.versions[usize::from(number) - 1];
+        let (mut first_number, mut has_one_request) = (None, true);
         for ballot in quorum.iter().filter_map(|member| self.get_known_ballot(member, round)) {
-            let is_compatible = ballot.version_number != 0 && (ballot.excluded & quorum).is_empty();
-            if !is_compatible || *agreed_number.get_or_insert(ballot.version_number) != ballot.version_number {
+            if ballot.version_number == 0 || !(ballot.excluded & quorum).is_empty() {
                 return Viability::None;
             }
+            let number = *first_number.get_or_insert(ballot.version_number);
+            if number != ballot.version_number {
+                if !get_version(number).has_same_bytes(get_version(ballot.version_number)) {
+                    return Viability::None;
+                }
+                has_one_request = false;
+            }
         }
-        agreed_number.map_or(Viability::Many, |number| Viability::One(self.versions[usize::from(number) - 1]))
+        match first_number.map(get_version) {
+            None => Viability::Many,
+            Some(&version) if has_one_request => Viability::One(version),
+            Some(&version) => Viability::Bytes(version),
+        }
     }
 
     /// Returns the versions that are viable in `round`, given that the executors in `absent` do not vote in it.

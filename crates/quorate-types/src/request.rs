@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{IntentKey, RequestMetadata, Slot, TokenId, hash_parts};
 
-/// Identifies everything in a request that affects the transaction bytes.
+/// Identifies everything in a request that affects the transaction bytes or its outcome's details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestHash(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -55,7 +55,10 @@ impl Request {
     /// compute budget.
     pub fn compute_hashes(&self) -> (RequestHash, ActionHash) {
         let body_hash: [u8; 16] = hash_parts(&[&self.body]);
-        let request_hash = hash_parts(&[&self.key.0, &self.pinned_slot.to_le_bytes(), &body_hash]);
+        let token = self.token.map_or(0, |token| token.0.get()).to_le_bytes();
+        // The key covers the intent id. Without that, the input usually fits one block of SHA-256.
+        let metadata = self.metadata.get_bytes_after_id();
+        let request_hash = hash_parts(&[&self.key.0, &self.pinned_slot.to_le_bytes(), &body_hash, &token, metadata]);
         let action_hash = u128::from_le_bytes(body_hash) as u64;
         (RequestHash(u64::from_le_bytes(request_hash)), ActionHash(action_hash.max(1)))
     }

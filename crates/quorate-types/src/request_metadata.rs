@@ -56,6 +56,11 @@ impl RequestMetadata {
         &self.0
     }
 
+    /// Returns the encoding of the label and the strategy name.
+    pub(crate) fn get_bytes_after_id(&self) -> &[u8] {
+        split_field(&self.0).map_or(&[], |(_, rest)| rest)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

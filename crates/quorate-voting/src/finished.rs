@@ -18,6 +18,7 @@ pub(super) struct Finished {
     /// The exclusions of this executor's vote in round 0, if that was for `own_version`.
     first_exclusions: Option<ExecutorSet>,
     is_own_version_outvoted: bool,
+    is_own_version_certified: bool,
     /// The executors whose mismatch is reported.
     reported: ExecutorSet,
 }
@@ -31,6 +32,7 @@ impl Finished {
             own_version: None,
             first_exclusions: None,
             is_own_version_outvoted: false,
+            is_own_version_certified: false,
             reported: ExecutorSet::EMPTY,
         }
     }
@@ -54,9 +56,9 @@ impl Finished {
         let has_landed = |candidate: &&Candidate| {
             candidate.get_transaction().is_some_and(|built| Some(&built.signature) == outcome.get_signature())
         };
-        let landed = candidates.as_slice().iter().find(has_landed);
         let certified =
             voting.get_certificate().and_then(|certificate| candidates.find_by_version(&certificate.version));
+        let landed = certified.into_iter().chain(candidates.as_slice()).find(has_landed);
         if refusal.is_none() && certified.is_some_and(|certified| !has_landed(&certified)) {
             context.report_event(Event::Contradiction);
         }
@@ -71,6 +73,7 @@ impl Finished {
             own_version,
             first_exclusions: first_vote.filter(|vote| Some(vote.version) == own_version).map(|vote| vote.excluded),
             is_own_version_outvoted: refusal.is_none() && landed.is_none(),
+            is_own_version_certified: certified.is_some(),
             reported: ExecutorSet::EMPTY,
         };
         for voter in voting.get_records().find_mismatched_voters(candidates).iter() {
@@ -89,7 +92,7 @@ impl Finished {
         let BlockTime { slot, time_ms } = self.outcome.get_signature().map(|_| self.outcome.get_block_time())?;
         // The receiver derives the fee from its own build, but cannot derive these.
         let Execution { error: None, solana_slot: None, .. } = self.outcome.details.execution else { return None };
-        let version = self.own_version?;
+        let version = self.own_version.filter(|_| self.is_own_version_certified)?;
         let slot_offset = slot.checked_sub(self.outcome.pinned_slot?)?.try_into().ok()?;
         let report = LandingReport {
             request_tag: version.request_hash.into(),

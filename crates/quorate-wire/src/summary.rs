@@ -30,6 +30,13 @@ impl RequestSummary {
         self.signature_head.is_some() && self.signature_head == outcome.get_signature().map(SignatureHead::from)
     }
 
+    /// Returns whether `other` has the same signature, but another token or label.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        self.signature_head.is_some()
+            && self.signature_head == other.signature_head
+            && (self.token, &self.metadata) != (other.token, &other.metadata)
+    }
+
     /// Fills the empty fields of `outcome`, which is the landing of this request.
     pub fn complete_outcome(&self, outcome: &mut Outcome) {
         let OutcomeStatus::Submitted { signature } = outcome.status else { return };

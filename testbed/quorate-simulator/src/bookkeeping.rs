@@ -22,6 +22,9 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
     if let Some(token) = intent.stored_tokens.iter().find(|&&token| !tokens.contains(&Some(token))) {
         return Err(format!("an outcome has token={token:?}, expected one of {tokens:?}"));
     }
+    if intent.stored_tokens.iter().any(|token| Some(token) != intent.stored_tokens.first()) {
+        return Err(format!("the outcomes have different tokens={:?}", intent.stored_tokens));
+    }
     for (call, given) in intent.iter_answers().filter(|(call, _)| !call.is_query && call.request.deadline_ms > 0) {
         if let Answer::Final { outcome: Outcome { action_hash: Some(_), .. }, is_conflict } = given.answer
             && is_conflict == landing.transaction.has_action_of(&call.request)
@@ -30,12 +33,14 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
         }
     }
     // A voter has logged the request, and keeps it until the end of the retention. A sender also has a certificate, which
-    // confirms the token.
+    // confirms the token unless equal requests have several.
     let digest = landing.transaction.to_digest();
     let voters: ExecutorSet = intent.votes.iter().filter(|vote| vote.digest == digest).map(|vote| vote.voter).collect();
     let witnesses = (voters & intent.timely_holders).filter(|voter| !has_lost_disk(history, voter));
     let has_sender = intent.sends.iter().any(|send| witnesses.contains(send.executor));
-    let lacks_token = has_sender && intent.stored_tokens.is_empty() && !tokens.contains(&None);
+    let lacks_token = has_sender
+        && intent.stored_tokens.is_empty()
+        && tokens.iter().all(|&token| token.is_some() && token == tokens[0]);
     let lacks_action = !witnesses.is_empty() && !intent.has_stored_action;
     if intent.refusal_holders.is_empty() && (lacks_token || lacks_action) {
         return Err(format!(

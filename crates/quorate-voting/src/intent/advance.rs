@@ -67,6 +67,10 @@ impl<W> Intent<W> {
             return false;
         }
         let is_retained = voting.advance_state(context, has_clients, is_refused);
+        if let Some(outcome) = voting.poll_kept_receipt() {
+            self.update_outcome(context, outcome, OutcomeSource::Receipt);
+            return true;
+        }
         if let Some(value) = voting.take_final_refusal() {
             self.update_outcome(context, create_refusal(context, *value), OutcomeSource::RefusalProof);
             return true;

@@ -327,7 +327,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     pub fn handle_receipt(&mut self, key: IntentKey, block: BlockTime) {
         self.shared.ledger_link.record_receipt(self.now_us, key);
         self.update_by_key(key, |intent, context| {
-            if let Some(outcome) = intent.get_voting().and_then(|voting| voting.handle_receipt(block)) {
+            if let Some(outcome) = intent.get_voting_mut().and_then(|voting| voting.handle_receipt(block)) {
                 intent.update_outcome(context, outcome, OutcomeSource::Receipt);
             }
         });

@@ -21,6 +21,8 @@ const MAX_CANDIDATE_COUNT: usize = MAX_OWN_CANDIDATE_COUNT * MAX_EXECUTOR_COUNT;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every request is built, so a box would only add an allocation")]
 enum Build {
+    /// It is not tried unless this executor chooses it for a vote, because another request has a signature.
+    Withheld,
     Missing,
     AwaitingSlot,
     Built(BuiltTransaction, VoteCheck),
@@ -89,6 +91,20 @@ impl Candidate {
         self.get_transaction().map(|transaction| Version::from_build(self.request_hash, transaction))
     }
 
+    /// Returns whether the request waits for this executor's choice before it is signed.
+    pub fn is_withheld(&self) -> bool {
+        matches!(self.build, Build::Withheld)
+    }
+
+    /// Returns whether the requests differ at most in their tokens and labels, and so give the same bytes.
+    pub fn is_equal_request(&self, other: &Self) -> bool {
+        (self.request.pinned_slot, self.body_hash) == (other.request.pinned_slot, other.body_hash)
+    }
+
+    fn withhold_build(&mut self) {
+        (self.build, self.needs_build) = (Build::Withheld, false);
+    }
+
     pub fn is_awaiting_slot(&self) -> bool {
         matches!(self.build, Build::AwaitingSlot)
     }
@@ -149,6 +165,7 @@ impl Candidates {
     pub fn restore_summaries(&mut self, summaries: &[RequestSummary]) {
         for summary in summaries {
             let is_covered_by = |known: &RequestSummary| match summary.signature_head {
+                _ if known.is_rival_of(summary) => false,
                 Some(_) => known.signature_head == summary.signature_head,
                 None => true,
             };
@@ -185,6 +202,11 @@ impl Candidates {
 
     /// Returns the request that this executor has built to the bytes of `version`.
     pub fn find_by_version(&self, version: &Version) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| candidate.get_version().is_some_and(|own| own.is_same_version(version)))
+    }
+
+    /// Returns any request that this executor has built to the bytes of `version`.
+    pub fn find_by_bytes(&self, version: &Version) -> Option<&Candidate> {
         self.list.iter().find(|candidate| candidate.get_version().is_some_and(|own| own.has_same_bytes(version)))
     }
 
@@ -193,9 +215,11 @@ impl Candidates {
         self.list.iter().any(|candidate| matches!(candidate.build, Build::Missing))
     }
 
-    /// Returns whether every request is built or can never be.
+    /// Returns whether every request is built, withheld or refused.
     pub fn are_resolved(&self) -> bool {
-        self.list.iter().all(|candidate| matches!(candidate.build, Build::Built(..) | Build::Refused(_)))
+        self.list
+            .iter()
+            .all(|candidate| matches!(candidate.build, Build::Built(..) | Build::Refused(_) | Build::Withheld))
     }
 
     /// Returns the reason for the first request if there is one, and none can be built.
@@ -208,7 +232,7 @@ impl Candidates {
     pub fn add_candidate(
         &mut self,
         context: &mut Context,
-        candidate: Candidate,
+        mut candidate: Candidate,
         records: &Records,
     ) -> Option<&Candidate> {
         let tally = records.get_tally();
@@ -218,7 +242,8 @@ impl Candidates {
             context.shared.unfinished.assign_intent(token);
         }
         let has_vote = || tally.get_versions().iter().any(|version| version.request_hash == request_hash);
-        let is_own = |candidate: &Candidate| candidate.sender == context.shared.cluster.get_own_index();
+        let own_index = context.shared.cluster.get_own_index();
+        let is_own = |candidate: &Candidate| candidate.sender == own_index;
         let is_full = self.list.len() >= MAX_CANDIDATE_COUNT
             || is_own(&candidate) && self.list.iter().filter(|known| is_own(known)).count() >= MAX_OWN_CANDIDATE_COUNT;
         if let Some(known) = self.list.iter_mut().find(|known| known.request_hash == request_hash) {
@@ -234,6 +259,17 @@ impl Candidates {
             pinned_slot: request.pinned_slot,
             deadline_ms: request.deadline_ms,
         });
+        if let [first] = &mut self.list[..]
+            && first.needs_build
+            && matches!(first.build, Build::Missing)
+            && !is_own(first)
+        {
+            first.withhold_build();
+        }
+        let has_equal_bytes = |known: &Candidate| !known.is_withheld() && known.is_equal_request(&candidate);
+        if !self.list.is_empty() && !self.list.iter().any(has_equal_bytes) {
+            candidate.withhold_build();
+        }
         self.list.push(candidate);
         self.list.last()
     }
@@ -242,6 +278,15 @@ impl Candidates {
     pub fn share_request(&mut self, request_hash: RequestHash) -> Option<Request> {
         let candidate = self.list.iter_mut().find(|candidate| candidate.request_hash == request_hash)?;
         (!std::mem::replace(&mut candidate.is_shared, true)).then(|| candidate.request.clone())
+    }
+
+    /// Permits the build of a request that is certified, or for which this executor is about to vote.
+    pub fn release_build(&mut self, request_hash: RequestHash) {
+        let is_released =
+            |candidate: &&mut Candidate| candidate.request_hash == request_hash && candidate.is_withheld();
+        if let Some(candidate) = self.list.iter_mut().find(is_released) {
+            (candidate.build, candidate.needs_build) = (Build::Missing, true);
+        }
     }
 
     /// Returns whether an attempt to build some request has yet to start.
@@ -282,8 +327,9 @@ impl Candidates {
 
     /// Makes the requests that waited for their pinned slot due for another attempt.
     pub fn handle_new_slot(&mut self) {
-        for candidate in &mut self.list {
-            candidate.needs_build |= candidate.is_awaiting_slot() && candidate.running_build.is_none();
+        let is_contested = self.is_contested();
+        for candidate in self.list.iter_mut().filter(|each| each.is_awaiting_slot() && each.running_build.is_none()) {
+            if is_contested { candidate.withhold_build() } else { candidate.needs_build = true }
         }
     }
 }

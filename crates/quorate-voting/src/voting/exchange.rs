@@ -6,7 +6,7 @@ use quorate_rules::{ClaimNumber, IntentKind, Record, Vote};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome};
 use quorate_wire::{LandingReport, Message, VoteCheck};
 
-use super::candidates::Candidates;
+use super::candidates::{Candidate, Candidates};
 use super::records::Records;
 use crate::Event;
 use crate::compact::{CompactContent, CompactMessage, CompactMessages};
@@ -51,6 +51,18 @@ impl Exchange {
             CompactContent::Vote { claim, .. } => Some((message.sender, message.check, claim?)),
             CompactContent::Outcome(_) => None,
         })
+    }
+
+    /// Returns the executors whose votes in `round` are here, and are not counted.
+    pub fn find_unread_voters(&self, round: usize) -> ExecutorSet {
+        let is_in_round = |message: &&CompactMessage| matches!(message.content, CompactContent::Vote { round: own, .. } if usize::from(own) == round);
+        self.unmatched.iter().filter(is_in_round).map(|message| message.sender).collect()
+    }
+
+    /// Returns how many unmatched messages name the same version as the first of `sender`.
+    pub fn count_votes_like(&self, sender: ExecutorIndex) -> usize {
+        let check = self.unmatched.iter().find(|message| message.sender == sender).map(|message| message.check);
+        self.unmatched.iter().filter(|message| Some(message.check) == check).count()
     }
 
     pub fn add_message(&mut self, message: CompactMessage) {
@@ -160,6 +172,7 @@ impl Exchange {
         candidates: &Candidates,
         records: &Records,
         has_clients: bool,
+        is_certified: bool,
     ) {
         context.header.timers.stop(Timer::MissingInput);
         let tally = records.get_tally();
@@ -173,6 +186,10 @@ impl Exchange {
         // No landing ends a dry run, so an ingress that lacks the pinned slot must read the votes in full.
         let needs_records = has_clients && context.header.kind == IntentKind::DryRun && !candidates.has_missing_build();
         let unusable = self.unmatched.iter().filter(|message| match message.content {
+            // The votes for a rival no longer matter.
+            CompactContent::Vote { .. } if is_certified && candidates.as_slice().iter().any(Candidate::is_withheld) => {
+                false
+            }
             CompactContent::Vote { .. } => candidates.are_resolved() || needs_records,
             // Without a waiting client, the block completes the report of a known request at no cost.
             CompactContent::Outcome(report) => {
@@ -300,7 +317,8 @@ pub fn publish_ballot(
         }
     }
     match record.ballots[previous_round_count..] {
-        [Some(vote)] if record.ballots[0].is_some() => {
+        // A peer may withhold the build that would read the earlier votes of a contested intent.
+        [Some(vote)] if record.ballots[0].is_some() && (previous_round_count == 0 || !candidates.is_contested()) => {
             context.broadcast_message(create_compact_vote(context, records, previous_round_count, false, &vote))
         }
         _ => records.send_records(context, peers, ExecutorSet::from_index(own_index)),

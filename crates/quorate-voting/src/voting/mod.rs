@@ -31,7 +31,7 @@ pub(super) use self::candidates::Candidate;
 use self::candidates::Candidates;
 use self::claims::Claims;
 use self::exchange::Exchange;
-use self::policy::Policy;
+use self::policy::{Choice, Policy};
 pub(super) use self::pool::VotingPool;
 use self::records::Records;
 pub(super) use self::submission::LedgerLink;
@@ -50,6 +50,14 @@ const LANDED_DEADLINE_DELAY_US: u64 = 600_000;
 /// An intent whose deadline is nearer than this does not watch for the expiry of its bytes.
 const MIN_DEADLINE_REDUCTION_US: u64 = 1_000_000;
 
+/// Bytes that may be sent although no request has a certificate. The rounds go on until one has, which gives the outcome
+/// its token and label.
+struct OpenAttribution {
+    byte_certificate: Certificate,
+    /// The block in which the ledger has accepted this executor's transmission.
+    receipt: Option<BlockTime>,
+}
+
 #[derive(Default)]
 pub(super) struct Voting {
     candidates: Candidates,
@@ -58,6 +66,8 @@ pub(super) struct Voting {
     exchange: Exchange,
     policy: Policy,
     certificate: Option<Certificate>,
+    /// It exists only while equal requests with different tokens or labels contend.
+    attribution: Option<Box<OpenAttribution>>,
     submission: Submission,
     termination: Termination,
     final_refusal: Option<Box<RefusalValue>>,
@@ -223,11 +233,22 @@ impl Voting {
         self.exchange.set_query_id(executor, query_id);
     }
 
-    /// Returns the outcome that the ledger's receipt for this executor's copy proves.
-    pub fn handle_receipt(&self, block: BlockTime) -> Option<Outcome> {
+    /// Returns the outcome that the ledger's receipt for this executor's transmission proves, once a request has a
+    /// certificate. Until then it keeps the receipt.
+    pub fn handle_receipt(&mut self, block: BlockTime) -> Option<Outcome> {
+        if let Some(attribution) = self.attribution.as_mut().filter(|_| self.submission.has_sent()) {
+            attribution.receipt = Some(block);
+        }
         let certificate = self.get_certificate().filter(|_| self.submission.has_sent())?;
-        let candidate = self.candidates.find_by_version(&certificate.version)?;
-        Some(candidate.to_outcome(candidate.get_transaction()?.signature, block, certificate.voters))
+        let built = self.candidates.find_by_bytes(&certificate.version)?;
+        Some(Outcome::from_landing(built.request.key, built.get_transaction()?.signature, block))
+    }
+
+    /// Returns the outcome of a kept receipt, once a request has a certificate and is built.
+    pub fn poll_kept_receipt(&mut self) -> Option<Outcome> {
+        let block = self.attribution.as_ref()?.receipt?;
+        self.candidates.find_by_version(&self.certificate?.version)?;
+        self.handle_receipt(block)
     }
 
     pub fn handle_send_notice(&mut self, now_us: u64, sender: ExecutorIndex) {
@@ -313,31 +334,39 @@ impl Voting {
         self.exchange.match_messages(context, &self.candidates, &mut self.records)
     }
 
-    /// Adds what this executor knows of the request that landed to `outcome`, which may come from a block alone.
+    /// Adds what this executor knows of the request that landed to `outcome`, which may come from a block alone. The ledger's
+    /// fee and a peer's details take precedence.
     pub fn complete_outcome(&self, outcome: &mut Outcome) {
         let OutcomeStatus::Submitted { signature } = outcome.status else { return };
-        let report = self.exchange.find_landing_report(&self.candidates);
+        let (block, report) = (outcome.get_block_time(), self.exchange.find_landing_report(&self.candidates));
+        let certified = self.certificate.and_then(|certificate| {
+            Some((self.candidates.find_by_hash(certificate.version.request_hash)?, certificate.voters))
+        });
+        let reported =
+            report.and_then(|report| Some((self.candidates.find_by_tag(report.request_tag)?, report.voters)));
+        if let Some((landed, voters)) = certified.or(reported) {
+            outcome.merge(&landed.to_outcome(signature, block, voters));
+        }
+        if report.is_some_and(|report| !report.has_charge) {
+            outcome.details.charge.get_or_insert_default();
+        }
         let has_signature =
             |candidate: &&Candidate| candidate.get_transaction().is_some_and(|built| built.signature == signature);
-        let built = self.candidates.as_slice().iter().find(has_signature);
-        let Some(landed) = built.or_else(|| self.candidates.find_by_tag(report?.request_tag)) else {
-            if let Some(request) = self.candidates.list_summaries().iter().find(|request| request.has_landed(outcome)) {
-                request.complete_outcome(outcome);
-            }
-            return;
+        let mut own = Outcome::from_landing(outcome.key, signature, block);
+        // Only a certificate tells a request from an equal one with another token. A start has copied a voter of every
+        // certificate, so a request without a rival is the certified one.
+        let is_attributed = if let Some(built) = self.candidates.as_slice().iter().find(has_signature) {
+            own = built.to_outcome(signature, block, ExecutorSet::EMPTY);
+            false
+        } else {
+            let requests = self.candidates.list_summaries();
+            let Some(logged) = requests.iter().find(|request| request.has_landed(outcome)) else { return };
+            logged.complete_outcome(&mut own);
+            !requests.iter().any(|request| request.is_rival_of(logged))
         };
-        let known_voters =
-            self.get_certificate().map(|certificate| certificate.voters).or(report.map(|report| report.voters));
-        let voters = known_voters.filter(|_| outcome.voters.is_empty()).unwrap_or(outcome.voters);
-        let mut own = landed.to_outcome(signature, outcome.get_block_time(), voters);
-        if report.is_some_and(|report| !report.has_charge) {
-            own.details.charge.get_or_insert_default();
-        }
-        // A minority cannot tell its request from an equal one that another token gave to the majority.
-        if voters.is_empty() {
+        if !is_attributed {
             (own.details.token, own.details.metadata) = Default::default();
         }
-        // The ledger's fee and a peer's token take precedence.
         outcome.merge(&own);
     }
 
@@ -380,9 +409,11 @@ impl Voting {
             context.header.restart_backoff();
         }
         if self.certificate.is_none() && context.is_open() {
+            self.open_attribution(context);
             self.exchange.report_quorum(context, &self.candidates, &self.records);
         }
-        self.exchange.query_missing_input(context, &self.candidates, &self.records, has_clients);
+        let is_certified = self.certificate.is_some();
+        self.exchange.query_missing_input(context, &self.candidates, &self.records, has_clients, is_certified);
         let has_landed = self.exchange.find_landing_report(&self.candidates).is_some();
         if !has_landed && self.poll_expiry(context) {
             context
@@ -440,11 +471,35 @@ impl Voting {
         }
     }
 
+    /// A cap depends on the token, so with caps only a request's certificate permits a send.
+    fn open_attribution(&mut self, context: &Context) {
+        if self.attribution.is_none()
+            && let Some(byte_certificate) = self.get_tally().find_byte_certificate(&context.shared.cluster.quorums)
+            && !context.queries.get_spending().has_had_caps()
+        {
+            self.attribution = Some(Box::new(OpenAttribution { byte_certificate, receipt: None }));
+        }
+    }
+
     fn vote_and_submit(&mut self, context: &mut Context, has_clients: bool) {
         let has_votes = self.has_votes();
+        if let Some(certificate) = &self.certificate {
+            self.candidates.release_build(certificate.version.request_hash);
+        }
         self.build_plan.queue_builds(context, &self.candidates, has_votes);
         if context.header.kind != IntentKind::DryRun && self.poll_missing_grant(context) {
             return;
+        }
+        if let Some(OpenAttribution { byte_certificate, receipt }) = self.attribution.as_deref() {
+            if let Some(candidate) =
+                self.candidates.find_by_bytes(&byte_certificate.version).filter(|_| receipt.is_none())
+            {
+                let mismatched = self.exchange.get_unmatched_senders();
+                self.submission.send_due_transmission(context, byte_certificate, candidate, &self.records, mismatched);
+            }
+            if self.certificate.is_some() {
+                return;
+            }
         }
         if let Some(certificate) = &self.certificate {
             let certified = self.candidates.find_by_version(&certificate.version);
@@ -468,9 +523,15 @@ impl Voting {
         }
         if let Some(reason) = self.candidates.find_refusal() {
             self.records.write_close(context, &self.candidates, reason);
-        } else if let Some((round, ballot)) =
-            self.policy.choose_ballot(context, &self.candidates, &self.records, &self.exchange)
+        } else if let Some(choice) = self.policy.choose_ballot(context, &self.candidates, &self.records, &self.exchange)
         {
+            let (round, ballot) = match choice {
+                Choice::Ballot(round, ballot) => (round, ballot),
+                Choice::Build(request_hash) => {
+                    self.candidates.release_build(request_hash);
+                    return self.build_plan.queue_builds(context, &self.candidates, has_votes);
+                }
+            };
             if let Some(request) = ballot.and_then(|vote| self.candidates.share_request(vote.version.request_hash)) {
                 context.broadcast_message(Message::Request { request, is_ingress: true });
                 // Only a shared request gets a claim.
@@ -544,7 +605,7 @@ impl Voting {
         let versions = self.get_tally().get_versions();
         if let Some(reason) = self.find_cap_reason() {
             Some(reason)
-        } else if self.certificate.is_some() {
+        } else if self.certificate.is_some() || self.attribution.is_some() {
             Some(RefusalReason::LedgerTimeout)
         } else if versions.iter().any(|left| versions.iter().any(|right| left.find_mismatch(right).is_some())) {
             Some(RefusalReason::DigestMismatch)

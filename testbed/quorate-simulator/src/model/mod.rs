@@ -11,7 +11,7 @@ mod state;
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use quorate_rules::{Quorums, Record, Tally, UnsyncedRecord};
+use quorate_rules::{Certificate, Quorums, Record, Tally, UnsyncedRecord};
 use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -41,15 +41,23 @@ pub struct Bounds {
     pub round_count: usize,
     pub exclusions: Exclusions,
     pub restart: Restart,
+    /// A third version has the bytes of the first.
+    pub has_second_token: bool,
 }
 
 impl Bounds {
     const fn new(executor_count: usize, round_count: usize, exclusions: Exclusions, restart: Restart) -> Self {
-        Self { executor_count, round_count, exclusions, restart }
+        Self { executor_count, round_count, exclusions, restart, has_second_token: false }
+    }
+
+    const fn with_second_token(self) -> Self {
+        Self { has_second_token: true, ..self }
     }
 
     /// The bounds that the tests explore.
-    pub const SMALL: [Self; 6] = [
+    pub const SMALL: [Self; 8] = [
+        Self::new(3, 3, Exclusions::None, Restart::None).with_second_token(),
+        Self::new(3, 2, Exclusions::OneExecutor, Restart::None).with_second_token(),
         Self::new(3, 2, Exclusions::OneExecutor, Restart::None),
         Self::new(3, 2, Exclusions::None, Restart::Wipe),
         Self::new(3, 2, Exclusions::None, Restart::PowerLoss),
@@ -58,7 +66,9 @@ impl Bounds {
         Self::new(5, 2, Exclusions::None, Restart::None),
     ];
 
-    pub const LARGE: [Self; 7] = [
+    pub const LARGE: [Self; 9] = [
+        Self::new(5, 2, Exclusions::None, Restart::None).with_second_token(),
+        Self::new(3, 2, Exclusions::None, Restart::Wipe).with_second_token(),
         Self::new(3, 2, Exclusions::Any, Restart::None),
         Self::new(3, 3, Exclusions::None, Restart::Wipe),
         Self::new(5, 2, Exclusions::OneExecutor, Restart::None),
@@ -137,7 +147,7 @@ impl VotingModel {
     fn add_ballots(&self, voter: ExecutorIndex, record: &Record, tallies: &[&Tally], actions: &mut Vec<Action>) {
         for round in record.ballots.len()..self.bounds.round_count {
             actions.push(Action::Cast { voter, round, ballot: Ballot::default() });
-            for version_number in 1..=VERSION_COUNT {
+            for version_number in 1..=VERSION_COUNT + u8::from(self.bounds.has_second_token) {
                 let version = create_version(version_number);
                 let permits =
                     |tally: &&Tally| tally.compute_earlier_viability(&self.quorums, voter, round).permits(&version);
@@ -166,15 +176,21 @@ impl VotingModel {
             // `find_certificate` returns the first one, and an executor may lack the records behind that.
             for version_number in 1..=VERSION_COUNT {
                 for round in 0..tally.get_max_round_count() {
-                    let voters = tally.find_voters(round, &create_version(version_number));
+                    let version = create_version(version_number);
+                    let has_bytes =
+                        |voter| tally.get_vote(voter, round).is_some_and(|vote| vote.version.has_same_bytes(&version));
+                    let voters = tally.get_authors().filter(has_bytes);
                     if voters.len() < self.quorums.get_size() {
                         continue;
                     }
                     for quorum in self.quorums.iter().filter(|&quorum| (quorum - voters).is_empty()) {
                         let mut partial = tally.clone();
                         (tally.get_authors() - quorum).iter().for_each(|author| partial.discard_record(author));
-                        if let Some(certificate) = partial.find_certificate(&self.quorums) {
-                            state.certified_expiries |= 1 << certificate.version.expiry_slot;
+                        let certificates =
+                            [partial.find_certificate(&self.quorums), partial.find_byte_certificate(&self.quorums)];
+                        for Certificate { version, is_for_bytes_only, .. } in certificates.into_iter().flatten() {
+                            state.certified_expiries |= 1 << version.expiry_slot;
+                            state.certified_numbers |= u8::from(!is_for_bytes_only) << version.request_hash.0;
                         }
                     }
                 }
@@ -260,7 +276,13 @@ impl Model for VotingModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always("one certified version", |_, state| state.certified_expiries.count_ones() <= 1),
+            Property::<Self>::always("one certified version", |_, state| state.certified_numbers.count_ones() <= 1),
+            Property::<Self>::always("one certified transaction", |_, state| {
+                state.certified_expiries.count_ones() <= 1
+            }),
+            Property::<Self>::sometimes("certified bytes without a certified token", |model, state| {
+                !model.bounds.has_second_token || state.certified_expiries != 0 && state.certified_numbers == 0
+            }),
             Property::<Self>::always("no refusal while certified bytes can land", |_, state| {
                 state.refused_slot.is_none_or(|slot| state.certified_expiries >> (slot + 1) == 0)
             }),

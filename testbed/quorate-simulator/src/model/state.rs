@@ -8,12 +8,16 @@ pub const RESTARTING: ExecutorIndex = 0;
 pub const VERSION_COUNT: u8 = 2;
 const MAX_MODEL_ROUND_COUNT: usize = 3;
 
-/// Version `number` expires in slot `number`.
+/// The bytes of version 1 with another token.
+pub const SECOND_TOKEN_NUMBER: u8 = VERSION_COUNT + 1;
+
+/// The bytes of version `number` expire in slot `number`.
 pub fn create_version(number: u8) -> Version {
+    let bytes_number = if number == SECOND_TOKEN_NUMBER { 1 } else { number };
     Version {
         request_hash: RequestHash(number.into()),
-        digest: Digest([number; 16]),
-        expiry_slot: number.into(),
+        digest: Digest([bytes_number; 16]),
+        expiry_slot: bytes_number.into(),
         fingerprint: Fingerprint::default(),
     }
 }
@@ -46,7 +50,7 @@ impl CompactRecord {
         let mut compact = Self { round_count: record.ballots.len() as u8, close, ..Self::default() };
         for (ballot, vote) in compact.ballots.iter_mut().zip(&record.ballots) {
             if let Some(vote) = vote {
-                *ballot = Ballot { version_number: vote.version.expiry_slot as u8, excluded: vote.excluded };
+                *ballot = Ballot { version_number: vote.version.request_hash.0 as u8, excluded: vote.excluded };
             }
         }
         compact
@@ -88,8 +92,10 @@ pub struct State {
     /// The latest expiry in the restarting executor's synced record and in the replies, if any knows the intent.
     pub known_expiry_slot: Option<Slot>,
     pub recovery: Recovery,
-    /// One bit for the expiry slot of each version that an executor could have certified.
+    /// One bit for the expiry slot of all bytes that an executor could have certified.
     pub certified_expiries: u8,
+    /// One bit for the number of each version that an executor could have certified.
+    pub certified_numbers: u8,
     /// The lowest followed slot at which an executor could have proven a refusal.
     pub refused_slot: Option<u8>,
 }
@@ -103,6 +109,7 @@ impl State {
             known_expiry_slot: None,
             recovery: Recovery::NotStarted,
             certified_expiries: 0,
+            certified_numbers: 0,
             refused_slot: None,
         }
     }

@@ -160,3 +160,21 @@ fn request_that_a_client_and_a_peer_have_both_sent_ranks_equally_at_all_voters()
     }
     assert_landed(&mut world, &calls);
 }
+
+/// The first version keeps its votes and cannot land yet, because the other executors hear nothing.
+#[test]
+fn executor_signs_no_rival_while_the_version_of_its_vote_can_land() {
+    let mut world = start_world(create_settings());
+    let loss = drop_messages(&mut world, &[A, B], &[C, D, E]);
+    let mut calls = vec![world.fire_trigger(&Trigger { window_ms: 1_200, ..create_rival(0, A, 1) })];
+    world.run_for(50 * MS);
+    let signature_count = world.get_history().work.signature_count;
+    assert_eq!((find_voters(&world), signature_count), (to_set(&[A, B]), 2));
+    for (ingress, price) in [(A, 2), (B, 3)] {
+        calls.push(world.fire_trigger(&Trigger { window_ms: 1_200, ..create_rival(0, ingress, price) }));
+    }
+    world.run_for(100 * MS);
+    assert_eq!(world.get_history().work.signature_count, signature_count);
+    world.undo_fault(loss);
+    assert_landed(&mut world, &calls);
+}

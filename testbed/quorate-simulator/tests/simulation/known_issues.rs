@@ -1,16 +1,12 @@
 //! Schedules in which a promise does not hold. Each test is expected to fail, and names the journal's file on its cause.
 
-use std::collections::BTreeSet;
-
 use quorate_simulator::load::Figures;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, create_topology};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, create_topology};
 
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
 use crate::load::{run_narrow_links, run_overloaded_links, run_timeline};
-
-const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
 
 /// See `bug-late-sends-and-landings.md`.
 #[test]
@@ -37,21 +33,6 @@ fn known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late() {
     await_outcome(&mut world, call);
     let mut landings = world.get_history().iter_landings(get_key());
     assert!(landings.all(|landing| landing.arrived_us <= deadline_us), "landed after the deadline");
-}
-
-/// See `bug-second-version-is-signed.md`.
-#[test]
-#[should_panic(expected = "two versions are signed")]
-fn known_issue_executor_signs_a_version_while_another_can_land() {
-    let mut world = start_world(create_settings());
-    world.apply_fault(PARTITION.with_targets([E]));
-    world.fire_trigger(&create_trigger(A));
-    world.fire_trigger(&Trigger { action: ActionKind::Instructions, region_index: E, ..create_trigger(E) });
-    world.run_for(100 * MS);
-    finish_run(&mut world);
-    assert_eq!(count_landings(&world), 1);
-    let digests: BTreeSet<_> = get_intent(&world).votes.iter().map(|vote| vote.digest.0).collect();
-    assert_eq!(digests.len(), 1, "two versions are signed");
 }
 
 /// See `bug-misses-with-a-live-quorum.md`, as for all tests below.

@@ -7,7 +7,7 @@ use quorate_simulator::MS;
 use quorate_simulator::load::{Figures, LoadReport, LoadSettings, run_workload};
 
 pub const SETTINGS: LoadSettings =
-    LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3, ledger_link_rate: None };
+    LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3, ledger_link_rate: None, token_per_bot: false };
 
 pub fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
     run_scaled_timeline(SETTINGS.scale, topology, duration_s, timeline)

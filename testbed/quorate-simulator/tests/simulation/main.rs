@@ -34,3 +34,4 @@ mod retention;
 mod seeds;
 mod submission;
 mod sweep;
+mod tokens;

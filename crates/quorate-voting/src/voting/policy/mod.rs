@@ -5,7 +5,7 @@ mod exclusions;
 use std::cmp::Reverse;
 
 use quorate_rules::{MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
-use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_types::{Digest, ExecutorIndex, ExecutorSet, RequestHash};
 use quorate_wire::Cluster;
 
 use self::exclusions::{choose_contested_exclusions, choose_first_exclusions, get_preferred_exclusions};
@@ -15,6 +15,13 @@ use super::records::Records;
 use crate::context::Context;
 use crate::timer::Timer;
 
+pub enum Choice {
+    /// A round and its ballot, where `None` is a skip.
+    Ballot(usize, Option<Vote>),
+    /// A withheld request for which this executor would vote, or whose votes it must read.
+    Build(RequestHash),
+}
+
 #[derive(Default)]
 pub struct Policy {
     /// The round to which the running timers belong.
@@ -22,32 +29,38 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// Returns this executor's next round and its ballot, where `None` is a skip; or nothing while it should wait.
+    /// Returns this executor's next step, or nothing while it should wait.
     pub fn choose_ballot(
         &mut self,
         context: &mut Context,
         candidates: &Candidates,
         records: &Records,
         exchange: &Exchange,
-    ) -> Option<(usize, Option<Vote>)> {
+    ) -> Option<Choice> {
         if candidates.as_slice().is_empty() || candidates.has_missing_build() {
             return None;
+        }
+        if let Some(candidate) = choose_rival_to_read(context, candidates, records, exchange) {
+            return Some(Choice::Build(candidate.request_hash));
         }
         let tally = records.get_tally();
         let round = self.choose_round(context, candidates, records)?;
         let cluster = &context.shared.cluster;
         let viability = tally.compute_earlier_viability(&cluster.quorums, cluster.get_own_index(), round);
-        let built = candidates.as_slice().iter().filter_map(|candidate| Some((candidate, candidate.get_version()?)));
+        let versions = candidates.as_slice().iter().filter_map(|candidate| {
+            let withheld = candidate.is_withheld().then(|| predict_version(candidate, candidates, tally, viability));
+            Some((candidate, withheld.or(candidate.get_version())?))
+        });
         // A quorum of equal votes ends the contest, also if their exclusions prevented a certificate.
         let has_won = |version: &Version| {
             (0..round).any(|earlier| tally.find_voters(earlier, version).len() >= cluster.get_quorum_size())
         };
-        let chosen = built.filter(|(_, version)| viability.permits(version)).min_by_key(|(candidate, version)| {
+        let chosen = versions.filter(|(_, version)| viability.permits(version)).min_by_key(|(candidate, version)| {
             (
                 !has_won(version),
                 Reverse(tally.find_voters(round, version).len()),
                 // The peers cannot prefer a request that they lack.
-                !candidate.is_shared && !tally.get_versions().iter().any(|voted| voted.has_same_bytes(version)),
+                !candidate.is_shared && !tally.get_versions().iter().any(|voted| voted.is_same_version(version)),
                 candidate.request.pinned_slot,
                 version.request_hash,
             )
@@ -56,7 +69,7 @@ impl Policy {
             // A skip tells the others at once that a lagging executor will not break their tie. Any other skip
             // would only use up a round, and all of them if a quorum lacks the slot.
             let is_permitted = |candidate: &Candidate| match viability {
-                Viability::None => true,
+                Viability::None | Viability::Bytes(_) => true,
                 Viability::One(viable) => viable.request_hash == candidate.request_hash,
                 Viability::Many => false,
             };
@@ -68,7 +81,11 @@ impl Policy {
             });
             let open_rounds = tally.get_round_count(cluster.get_own_index())..(round + 1).min(MAX_ROUND_COUNT - 1);
             let may_skip = |&round: &usize| lacks_slot && (has_other_quorum || exchange.is_round_split(records, round));
-            return open_rounds.rev().find(may_skip).filter(|_| candidates.is_contested()).map(|round| (round, None));
+            return open_rounds
+                .rev()
+                .find(may_skip)
+                .filter(|_| candidates.is_contested())
+                .map(|round| Choice::Ballot(round, None));
         };
         let voters = tally.find_voters(round, &version);
         // A rival that leads this round lacks only its request here, or the ballots that permit it. A vote before they
@@ -82,6 +99,9 @@ impl Policy {
             && !context.poll_timeout(Timer::NextRound, context.shared.cluster.settings.vote_timeout_us)
         {
             return None;
+        }
+        if candidate.is_withheld() {
+            return Some(Choice::Build(candidate.request_hash));
         }
         let mismatched = records.find_mismatched_voters(candidates);
         let excluded = match round {
@@ -97,7 +117,7 @@ impl Policy {
         let excluded = Some(excluded & cluster.peers).filter(|set| {
             set.len() < cluster.get_quorum_size() || round > 0 && *set == get_preferred_exclusions(cluster)
         });
-        Some((round, Some(Vote { version, excluded: excluded.unwrap_or_default() })))
+        Some(Choice::Ballot(round, Some(Vote { version, excluded: excluded.unwrap_or_default() })))
     }
 
     /// Joins the newest round that a peer has entered, or starts the next once a quorum has failed in the last.
@@ -127,9 +147,9 @@ impl Policy {
         }
         // The timeout is for the votes of unsuspected peers, and only if those can complete a certificate.
         let awaited = cluster.members - context.shared.view.suspected - context.find_isolated_peers();
-        let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
-            == Viability::None
-            && awaited.len() >= cluster.get_quorum_size();
+        let viability = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered);
+        let is_decided =
+            matches!(viability, Viability::None | Viability::Bytes(_)) && awaited.len() >= cluster.get_quorum_size();
         let predict_wait_us = |receiver| {
             predict_next_vote_us(cluster, records, entered, awaited - entered, receiver).saturating_sub(context.now_us)
         };
@@ -149,6 +169,39 @@ impl Policy {
             + cluster.settings.vote_timeout_us;
         (is_decided || context.poll_timeout(Timer::NextRound, timeout_us)).then_some(round)
     }
+}
+
+/// Only a build can read a compact vote. Returns the withheld request that the unread votes probably name, once those votes
+/// keep all of this executor's own out of every certificate. Until then the voters' full records must serve.
+fn choose_rival_to_read<'a>(
+    context: &Context,
+    candidates: &'a Candidates,
+    records: &Records,
+    exchange: &Exchange,
+) -> Option<&'a Candidate> {
+    let (cluster, tally) = (&context.shared.cluster, records.get_tally());
+    let withheld = candidates.as_slice().iter().filter(|candidate| candidate.is_withheld());
+    let candidate = withheld.max_by_key(|candidate| exchange.count_votes_like(candidate.sender))?;
+    let is_void = |round| {
+        let viability = tally.compute_viability(&cluster.quorums, round, exchange.find_unread_voters(round));
+        tally
+            .get_vote(cluster.get_own_index(), round)
+            .is_none_or(|vote| viability == Viability::None || !viability.permits(&vote.version))
+    };
+    let has_unread_votes = (0..MAX_ROUND_COUNT).any(|round| !exchange.find_unread_voters(round).is_empty());
+    (has_unread_votes && (0..tally.get_round_count(cluster.get_own_index())).all(is_void)).then_some(candidate)
+}
+
+/// Returns the version that the build of a withheld request will probably give: one that peers have voted for, or the
+/// bytes of an equal request. Any other has unknown bytes, and so is permitted only while no version is viable.
+fn predict_version(candidate: &Candidate, candidates: &Candidates, tally: &Tally, viability: Viability) -> Version {
+    let request_hash = candidate.request_hash;
+    let voted = tally.get_versions().iter().copied().filter(|version| version.request_hash == request_hash);
+    let equal =
+        candidates.as_slice().iter().filter(|other| other.is_equal_request(candidate)).find_map(Candidate::get_version);
+    (voted.min_by_key(|version| !viability.permits(version)))
+        .or(equal.map(|version| Version { request_hash, ..version }))
+        .unwrap_or(Version { request_hash, digest: Digest([0; 16]), expiry_slot: 0, fingerprint: Default::default() })
 }
 
 /// Returns 0, or 1 for a spare executor that the first votes exclude. Its *standby vote* in that round completes a

@@ -1,0 +1,45 @@
+# One token per landing, and no needless signature
+
+## One token
+
+Two bots with a token each send equal requests. They give the same bytes, and each executor stored the token that it had seen first. Exports then
+had to take a majority. Once the request hash covers the token and the label, the requests collide instead.
+
+| Option | Result |
+| --- | --- |
+| Let them collide | One more round for every redundant intent: 41 ms on `global`, and 75 to 110 ms with two executors down, where some would miss. |
+| Break a 2-2 tie by a fixed rule over all first votes, as Fast Paxos does | Saves the round, but an unknown ballot then keeps both tokens viable. A crash would block intents that land with a shared token. |
+| Agree on the token after the outcome is stored | Every redundant intent would be stored twice. |
+| Send on a quorum for the bytes, and finish on a quorum for the version | Chosen. |
+
+No rule can agree on one of two concurrent values in one message delay, so the send cannot wait for the token. `Viability::Bytes` keeps such
+bytes the only ones that later rounds may name. The sender keeps its receipt until a version is certified, so outcomes are stored once. Its peers
+hear no outcome meanwhile and repeat the transmission.
+
+With caps the shortcut is off. The token selects the caps, and a later round could certify a token whose claim has no grant.
+
+The token stays null if the rounds cannot finish before the block or the deadline. After a restart the logged request counts unless the log or a source names a
+rival. Two starts from different sources could still disagree, if the bytes were sent without any certified version and each start sees only one token.
+
+`quorate-simulator load workloads/redundant-bots.toml --scale 0.05`, 79,597 intents, one run each, since it is deterministic:
+
+| | Missed | Worst p99 of a second | Ledger transmissions per intent | Bytes between regions per intent |
+| --- | --- | --- | --- | --- |
+| Before, shared token | 0 | 160 ms | 1.07 | 866 |
+| Shared token | 0 | 159 ms | 1.07 | 942 |
+| `--token-per-bot` | 0 | 162 ms | 1.23 | 1,027 |
+
+## No needless signature
+
+An executor signed every request that it held, because a compact vote could be read only by comparing it with an own build. It thus signed new
+bytes while its old ones could still land. Now a rival is withheld until the policy chooses it or it has a certificate.
+
+The first attempt made compact votes readable without a build, with four more bytes that name the request. That was exact, but cost 9% more bytes
+between regions (866 to 942 per intent), and `short_window_does_not_congest_links_that_carry_the_load` missed 4,708 of 29,994 intents. Taking those bytes from
+the digest would weaken the comparison of the bytes, and asking for the full record adds a round trip to every collision.
+
+Now an executor counts the unread votes as votes against its own. Once its own are void, it signs the rival to read them. While they are not, the
+losers find theirs void, and send their next ballots as full records. With three requests, the rival that it picks by its sender may be the wrong one.
+
+Two executors that get different requests at once still sign both. Agreeing first would add a delay between regions to every intent, and
+signing after a certificate of the unsigned message would send bytes that no quorum has matched.
