@@ -25,11 +25,16 @@ const PAUSE_TOLERANCE_US: u64 = 10_000;
 /// A peer's clock is left out after this much silence, if a quorum of clocks remains.
 const CLOCK_EXPIRY_US: u64 = 10_000_000;
 
+/// A block whose timestamp is further ahead of cluster time shows that this is behind.
+const MAX_BLOCK_LEAD_US: u64 = 2_000_000;
+
 #[derive(Default)]
 pub(super) struct ClusterClock {
     /// The last bounded value of cluster time minus the monotonic clock.
     pub offset_us: Option<i64>,
     backward_steps: BackwardSteps,
+    /// More than a quorum of clocks has given the last bounds, and a quorum of them agrees with those.
+    has_spare_clock: bool,
 }
 
 impl ClusterClock {
@@ -54,12 +59,29 @@ impl ClusterClock {
                     (low_us.saturating_add(steps_us[index]), high_us.saturating_add(steps_us[index]))
                 },
             );
-            find_cluster_bounds_us(bounds_us, self.offset_us, quorum_size)
+            let (earliest_us, latest_us) = find_cluster_bounds_us(bounds_us.clone(), self.offset_us, quorum_size)?;
+            let agrees = |&(low_us, high_us): &(i64, i64)| {
+                low_us <= latest_us.saturating_add_unsigned(CLOCK_TOLERANCE_US)
+                    && earliest_us <= high_us.saturating_add_unsigned(CLOCK_TOLERANCE_US)
+            };
+            let has_spare_clock =
+                bounds_us.clone().count() > quorum_size && bounds_us.filter(agrees).count() >= quorum_size;
+            Some(((earliest_us, latest_us), has_spare_clock))
         };
         let recent = cluster.peers.filter(|peer| peers[peer].is_heard_within(now_us, CLOCK_EXPIRY_US));
-        let bounds_us = find_bounds_us(recent).or_else(|| find_bounds_us(cluster.peers));
+        let (bounds_us, has_spare_clock) = find_bounds_us(recent).or_else(|| find_bounds_us(cluster.peers)).unzip();
+        self.has_spare_clock = has_spare_clock == Some(true);
         self.offset_us = bounds_us.map(|(_, latest_us)| latest_us).or(self.offset_us);
         bounds_us
+    }
+
+    /// Returns whether a block with the timestamp `block_time_ms` outweighs the clocks. Two wrong clocks move the median of
+    /// three, which would extend every deadline. More clocks outvote them, and also a ledger whose own time is wrong.
+    pub fn is_behind_ledger(&self, now_us: u64, block_time_ms: u64) -> bool {
+        let is_behind = |offset_us| {
+            now_us.saturating_add_signed(offset_us) + MAX_BLOCK_LEAD_US < block_time_ms.saturating_mul(1000)
+        };
+        !self.has_spare_clock && self.offset_us.is_some_and(is_behind)
     }
 }
 

@@ -102,6 +102,8 @@ pub struct LocalStatus {
     pub wall_offset_us: i64,
     /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
     pub newest_slot: Option<Slot>,
+    /// The timestamp of the newest slot on the state feed, or zero.
+    pub newest_time_ms: u64,
     pub final_slot: Slot,
     /// The first bytes of the ledger's genesis hash, or zero while that is unknown.
     pub ledger_id: u32,
@@ -517,7 +519,7 @@ impl MembershipTracker {
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),
-            is_clock_bounded: bounds_us.is_some(),
+            is_clock_bounded: bounds_us.is_some() && !self.clock.is_behind_ledger(now_us, self.local.newest_time_ms),
             has_cluster_time: self.clock.offset_us.is_some(),
             is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(now_us, reached),

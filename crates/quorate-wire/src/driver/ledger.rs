@@ -25,6 +25,8 @@ impl Landing {
 pub struct LedgerStatus {
     /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
     pub newest_slot: Option<Slot>,
+    /// The timestamp of the newest slot on the state feed, or zero.
+    pub newest_time_ms: u64,
     /// The stored genesis hash, or else the one that the ledger has stated.
     pub genesis_hash: Option<GenesisHash>,
     /// See [`Heartbeat::incomplete_slots`](crate::Heartbeat::incomplete_slots).

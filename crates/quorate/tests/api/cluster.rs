@@ -118,6 +118,13 @@ impl TestCluster {
         (response.status().as_u16(), response.text().await.unwrap())
     }
 
+    /// Waits until the executor has started and completed its recovery, whatever the health of the cluster.
+    pub async fn wait_until_active(&self, executor: usize) {
+        let address = self.description.executors[executor].http_url.replace("http://", "");
+        wait_until(async || tokio::net::TcpStream::connect(&address).await.is_ok()).await;
+        wait_until(async || self.get(executor, "/v1/status").await.1["is_ready"] == true).await;
+    }
+
     pub fn get_config_path(&self, executor_name: &str) -> PathBuf {
         ClusterLayout::new(self.directory.path()).unwrap().get_executor_config_path(executor_name)
     }

@@ -160,3 +160,24 @@ async fn future_trigger_time_or_excessive_window_is_rejected_without_a_backup() 
     let statistics = client.get_statistics();
     assert_eq!(statistics.datagram_backup_count + statistics.stream_backup_count, 0);
 }
+
+#[tokio::test]
+async fn no_expired_trigger_lands_while_two_of_three_clocks_are_10_s_behind() {
+    let cluster = TestCluster::start_with(|options| options.load_shim = true).await;
+    cluster.apply_fault(FaultKind::Kill, "eu-central");
+    cluster.apply_fault(FaultKind::ClockSkew { offset_ms: -10_000.0 }, "us-east");
+    // A start forgets the earlier clocks, by which a backward step would be undone.
+    for (name, executors) in [("us-east", &[0, 1][..]), ("ap-northeast", &[REMOTE_INDEX])] {
+        cluster.cluster.undo_fault(cluster.apply_fault(FaultKind::Kill, name)).unwrap();
+        join_all(executors.iter().map(|&executor| cluster.wait_until_active(executor))).await;
+    }
+    for executor in [0, REMOTE_INDEX] {
+        let intent_id = format!("expired/{executor}");
+        // The wrong clocks take it for a trigger of this moment.
+        let triggered_at_ms = Some(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 10_000);
+        let answer =
+            retry_intent(&cluster, executor, &Intent { triggered_at_ms, ..create_intent(&intent_id, executor) }).await;
+        assert_eq!(cluster.list_sent_signatures(&intent_id), [""; 0], "{answer}");
+        assert_eq!(answer["status"], "refused", "{answer}");
+    }
+}

@@ -27,12 +27,6 @@ async fn read_stream(cluster: &TestCluster, executor: usize) -> BTreeMap<String,
     }
 }
 
-async fn wait_until_ready(cluster: &TestCluster, executor: usize) {
-    let address = cluster.description.executors[executor].http_url.replace("http://", "");
-    wait_until(async || tokio::net::TcpStream::connect(&address).await.is_ok()).await;
-    wait_until(async || cluster.get_text(executor, "/readyz").await.0 == 200).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn streamed_refusal_survives_a_power_loss_of_all_and_a_start_from_two_rolled_back_disks() {
     let cluster = TestCluster::start_with(|options| options.load_shim = true).await;
@@ -49,7 +43,7 @@ async fn streamed_refusal_survives_a_power_loss_of_all_and_a_start_from_two_roll
     for fault_id in rollback_ids.into_iter().chain([us_east_id, ap_northeast_id]) {
         cluster.cluster.undo_fault(fault_id).unwrap();
     }
-    join_all([0, 1, 4].map(|executor| wait_until_ready(&cluster, executor))).await;
+    join_all([0, 1, 4].map(|executor| cluster.wait_until_active(executor))).await;
     let answer = cluster.submit(1, &intent).await;
     assert_eq!((&answer["status"], &answer["reason"]), (&streamed["status"], &streamed["reason"]), "{answer}");
     assert_eq!(cluster.list_sent_signatures("streamed"), [""; 0]);

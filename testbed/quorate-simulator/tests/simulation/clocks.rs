@@ -110,3 +110,30 @@ fn backward_step_of_two_clocks_among_three_executors_extends_no_deadline() {
         assert!(error_us.abs_diff(-1_000_000) < 2 * MS, "index={index} error_us={error_us}");
     }
 }
+
+#[test]
+fn block_timestamps_stop_the_sends_of_three_executors_of_which_two_start_10_s_behind() {
+    let mut world = start_world(create_settings());
+    let crash = world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.apply_fault(FaultKind::ClockSkew { offset_us: -10_000_000 }.with_targets([A, B]));
+    [A, B, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
+    [A, B, C].into_iter().for_each(|index| await_activation(&mut world, index));
+    world.run_for(SECOND);
+    let calls = [A, C].map(|ingress| world.fire_trigger(&Trigger { window_ms: 0, ..create_trigger(ingress) }));
+    assert!(await_outcome(&mut world, calls[1]).get_signature().is_none());
+    assert!(get_intent(&world).sends.is_empty(), "sent after the deadline");
+    world.undo_fault(crash);
+    [D, E].into_iter().for_each(|index| await_activation(&mut world, index));
+    world.run_for(SECOND);
+    let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+}
+
+#[test]
+fn five_equal_clocks_outweigh_the_block_timestamps() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::ClockSkew { offset_us: -10_000_000 }.with_targets(ALL));
+    world.run_for(SECOND);
+    let call = world.fire_trigger(&create_trigger(A));
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+}

@@ -11,7 +11,7 @@ use crate::load::{run_narrow_links, run_overloaded_links, run_timeline};
 /// See `bug-late-sends-and-landings.md`.
 #[test]
 #[should_panic(expected = "sent after the deadline")]
-fn known_issue_two_clocks_that_are_wrong_from_the_start_extend_a_deadline() {
+fn known_issue_two_clocks_that_are_under_2_s_behind_from_the_start_extend_a_deadline() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::Kill.with_targets([D, E]));
     world.apply_fault(FaultKind::ClockSkew { offset_us: -1_000_000 }.with_targets([A, B]));
