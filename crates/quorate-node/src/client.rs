@@ -112,6 +112,13 @@ impl<D: Driver> Node<D> {
         self.send_to_shards(&mut batches);
     }
 
+    /// Drops input for which there is no room. A client is told so; a peer repeats its message.
+    pub(super) fn reject_input(&self, input: ShardInput<D::Waiter>) {
+        if let Some(waiter) = input.into_waiter() {
+            self.driver.send_reply(waiter, Reply::Rejected(Rejection::Overloaded));
+        }
+    }
+
     pub(super) fn get_max_unfinished_count_per_shard(&self) -> u64 {
         MAX_UNFINISHED_COUNT / self.settings.shard_count as u64
     }

@@ -5,11 +5,10 @@ use quorate_rules::{Epoch, EpochKnowledge};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_voting::{BuildId, BuildResult, Event};
 use quorate_wire::{
-    Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Membership, Message, Rejection, Reply,
-    StorePosition, Ticket, UnfinishedIntent,
+    Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Membership, Message, Reply, StorePosition,
+    Ticket, UnfinishedIntent,
 };
 
-use crate::Driver;
 use crate::stop::OperatorCommand;
 
 /// A longer queue of a shard takes only input that cannot be repeated, which its source bounds.
@@ -20,7 +19,7 @@ pub enum ShardInput<W> {
         request: Request,
         waiter: W,
         timeout_us: u64,
-        /// If false, an unknown id gets [`Rejection::NoQuorum`] and stays unused.
+        /// If false, an unknown id gets `Rejection::NoQuorum` and stays unused.
         may_start: bool,
     },
     Backup(Backup<W>),
@@ -86,10 +85,11 @@ impl<W> ShardInput<W> {
         }
     }
 
-    /// Drops input for which there is no room. A client is told so; a peer repeats its message.
-    pub(super) fn reject(self, driver: &impl Driver<Waiter = W>) {
-        if let Self::ClientRequest { waiter, .. } | Self::ClientQuery { waiter, .. } = self {
-            driver.send_reply(waiter, Reply::Rejected(Rejection::Overloaded));
+    /// Returns the client that waits for a reply to this input.
+    pub(super) fn into_waiter(self) -> Option<W> {
+        match self {
+            Self::ClientRequest { waiter, .. } | Self::ClientQuery { waiter, .. } => Some(waiter),
+            _ => None,
         }
     }
 }

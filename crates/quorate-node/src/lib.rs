@@ -264,7 +264,7 @@ impl<D: Driver> Node<D> {
             if self.driver.get_shard_queue_length(shard_index) < input::MAX_QUEUE_LENGTH {
                 self.driver.send_to_shard(shard_index, batch);
             }
-            batch.drain(..).for_each(|input| input.reject(&self.driver));
+            batch.drain(..).for_each(|input| self.reject_input(input));
         }
     }
 

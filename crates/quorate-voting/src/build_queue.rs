@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use crate::MAX_BUILD_BATCH_COUNT;
-use crate::table::IntentIndex;
+use crate::intent_index::IntentIndex;
 
 /// A backlog is a queue of this age and this length. A shorter one is old only because its thread has stalled.
 const MIN_BACKLOG_DELAY_US: u64 = 5_000;

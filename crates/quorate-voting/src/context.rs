@@ -10,12 +10,12 @@ use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Messag
 
 use crate::build_queue::BuildQueue;
 use crate::confirmed::ConfirmedOutcomes;
+use crate::intent_index::IntentIndex;
+use crate::ledger_link::LedgerLink;
 use crate::retry_budget::{RetryBudget, Urgency};
-use crate::table::IntentIndex;
 use crate::timer::{Timer, Timers};
 use crate::undecided::{MemberWaits, UndecidedCloses};
 use crate::unfinished_counts::UnfinishedCounts;
-use crate::voting::{LedgerLink, VotingPool};
 use crate::{Effects, Event, SharedQueries};
 
 /// The time beyond a round trip after which an expected message counts as lost.
@@ -58,7 +58,6 @@ pub(super) struct SharedState {
     pub epoch_intent_counts: [usize; 2],
     pub unfinished: UnfinishedCounts,
     pub confirmed: ConfirmedOutcomes,
-    pub voting_pool: VotingPool,
     pub build_queue: BuildQueue,
     /// Expired intents that wait for their turn to ask the peers for closes, and restored ones before their first step.
     pub termination_queue: VecDeque<IntentIndex>,
@@ -93,7 +92,6 @@ impl SharedState {
             epoch_intent_counts: [0; 2],
             unfinished: UnfinishedCounts::default(),
             confirmed: ConfirmedOutcomes::default(),
-            voting_pool: VotingPool::default(),
             build_queue: BuildQueue::default(),
             termination_queue: VecDeque::new(),
             sync_waiters: VecDeque::new(),

@@ -13,6 +13,8 @@ mod effects;
 mod event;
 mod finished;
 mod intent;
+mod intent_index;
+mod ledger_link;
 mod prefix_map;
 mod retry_budget;
 mod shard;

@@ -2,7 +2,7 @@
 
 use quorate_types::{KeyPrefix, prefetch_value};
 
-use crate::table::IntentIndex;
+use crate::intent_index::IntentIndex;
 
 const MIN_BUCKET_COUNT: usize = 1024;
 

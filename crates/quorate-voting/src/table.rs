@@ -1,32 +1,16 @@
 //! The intents of a shard, by index and by key prefix.
 
-use std::num::NonZeroU32;
-
 use quorate_types::{IntentKey, KeyPrefix, prefetch_value};
 
 use crate::context::Header;
 use crate::intent::Intent;
+use crate::intent_index::IntentIndex;
 use crate::prefix_map::PrefixMap;
 
 /// A batch of this many intents fits in the second-level cache.
 pub const PREFETCH_BATCH_COUNT: usize = 64;
 /// The table grows by this many entries at a time, so no entry moves and no burst waits for a copy.
 const CHUNK_LENGTH: usize = 256;
-
-/// An intent's position in the table. The shard's queues hold these, and an index is reused after its intent has left.
-/// A queue entry therefore only prompts a look at the intent's own state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct IntentIndex(NonZeroU32);
-
-impl IntentIndex {
-    pub fn from_usize(index: usize) -> Self {
-        Self(NonZeroU32::MIN.saturating_add(index as u32))
-    }
-
-    pub fn to_usize(self) -> usize {
-        self.0.get() as usize - 1
-    }
-}
 
 pub(super) struct Entry<W> {
     pub header: Header,

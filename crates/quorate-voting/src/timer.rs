@@ -1,6 +1,6 @@
 //! Every timeout of an intent, and the wheel that wakes the intents of a shard.
 
-use crate::table::IntentIndex;
+use crate::intent_index::IntentIndex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Timer {

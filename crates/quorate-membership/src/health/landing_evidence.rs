@@ -4,7 +4,8 @@
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 use super::IntentCounts;
-use super::monitor::MISMATCH_HOLD_US;
+/// A mismatch shows only when an intent is built, so it counts for this long afterwards.
+pub(super) const MISMATCH_HOLD_US: u64 = 15_000_000;
 
 /// A landing counts for this long after a later `digest_mismatch` refusal, so that two bots' intents, of which one kind
 /// lands, do not make the verdict alternate.

@@ -5,7 +5,7 @@ use quorate_wire::{
     Cluster, Condition, ConditionEffect, Conditions, HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS, Phase,
 };
 
-use super::landing_evidence::LandingEvidence;
+use super::landing_evidence::{LandingEvidence, MISMATCH_HOLD_US};
 use super::pin_expiry::PinExpiry;
 use super::{MemberHealth, evaluate_health};
 use crate::MembershipTracker;
@@ -22,8 +22,6 @@ const MAX_EXCESS_DELAY_US: u64 = 300_000;
 const MAX_LEDGER_EXCESS_DELAY_US: u64 = 150_000;
 /// A lost ping or a short queue does not make the ledger unreachable or slow.
 const LEDGER_FAILURE_DELAY_US: u64 = 400_000;
-/// A mismatch shows only when an intent is built, so it counts for this long afterwards.
-pub(super) const MISMATCH_HOLD_US: u64 = 15_000_000;
 /// This many sends and `ledger_timeout` refusals without a landing between them count for `NOT_LANDING_HOLD_US`.
 const NOT_LANDING_COUNT: u64 = 3;
 const NOT_LANDING_HOLD_US: u64 = 15_000_000;

@@ -167,7 +167,7 @@ impl<D: Driver> ShardWorker<D> {
         let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
         let is_rejected = matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request.key, request.token, request.deadline_ms));
         if is_rejected || is_deferred && self.deferred_inputs.is_full() {
-            return input.reject(&self.node.driver);
+            return self.node.reject_input(input);
         }
         if let ShardInput::ClientRequest { waiter, may_start: true, .. } = &input {
             self.outgoing.push(RouterInput::Reply(waiter.clone(), Reply::Accepted));

@@ -45,6 +45,8 @@ struct PendingLookup {
 
 pub(super) struct Intent<W> {
     stage: Stage,
+    /// The memory of the first stage, until the shard takes it for its pool.
+    pub retired_voting: Option<Box<Voting>>,
     lookup: Option<Box<PendingLookup>>,
     clients: SmallVec<[Client<W>; 1]>,
     /// Whether the peers were told that a client waits here.
@@ -74,6 +76,7 @@ impl<W> Intent<W> {
                 _ => Stage::Voting(pool.create_voting(early_messages)),
             },
             lookup: is_deferred.then(|| Box::new(PendingLookup { count: 1, ..Default::default() })),
+            retired_voting: None,
             clients: SmallVec::new(),
             is_announced: false,
             ingress_peers: ExecutorSet::EMPTY,
@@ -317,7 +320,7 @@ impl<W> Intent<W> {
             self.get_voting_mut().and_then(|voting| voting.settle_reservations(context, &finished.outcome));
         if let Stage::Voting(mut voting) = std::mem::replace(&mut self.stage, Stage::Finished(finished)) {
             voting.release_resources(context);
-            context.shared.voting_pool.release_voting(voting);
+            self.retired_voting = Some(voting);
         }
         context.header.timers = Timers::default();
         context.header.restart_backoff();

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::{Shard, SharedQueries};
 use crate::build_result::{BuildNumber, BuildResult, MAX_BUILD_BATCH_COUNT};
-use crate::table::IntentIndex;
+use crate::intent_index::IntentIndex;
 
 /// Names one attempt to build one request.
 #[derive(Clone, Copy, Debug)]

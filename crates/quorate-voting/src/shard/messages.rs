@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::{Shard, SharedQueries};
 use crate::compact::{CompactContent, CompactMessage};
 use crate::context::Context;
-use crate::table::IntentIndex;
+use crate::intent_index::IntentIndex;
 use crate::voting::Voting;
 
 impl<W, Q: SharedQueries> Shard<W, Q> {

@@ -20,10 +20,11 @@ use crate::build_result::BuildNumber;
 use crate::compact::EarlyMessages;
 use crate::context::{Context, SharedState};
 use crate::intent::{Client, Intent};
+use crate::intent_index::IntentIndex;
 use crate::retry_budget::Urgency;
-use crate::table::{Entry, IntentIndex, IntentTable};
+use crate::table::{Entry, IntentTable};
 use crate::timer::TimerWheel;
-use crate::voting::{Candidate, Voting};
+use crate::voting::{Candidate, Voting, VotingPool};
 use crate::{Effects, OutcomeSource, PREFETCH_BATCH_COUNT, SharedQueries};
 
 /// A batch of expired intents starts its termination at most this often. A build that has waited as long is a backlog.
@@ -38,11 +39,12 @@ const PREFETCH_DISTANCE: usize = 2;
 pub struct Shard<W, Q> {
     pub effects: Effects,
     pub answers: Vec<(W, Reply)>,
-    pub(crate) queries: Arc<Q>,
-    pub(crate) shared: SharedState,
-    pub(crate) intents: IntentTable<W>,
+    queries: Arc<Q>,
+    shared: SharedState,
+    intents: IntentTable<W>,
     dirty_indexes: Vec<IntentIndex>,
     timers: TimerWheel,
+    voting_pool: VotingPool,
     early_messages: EarlyMessages,
     /// The newest block passed to [`Shard::handle_block`].
     received_block: BlockTime,
@@ -63,6 +65,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             intents: IntentTable::new(),
             dirty_indexes: Vec::new(),
             timers: TimerWheel::new(),
+            voting_pool: VotingPool::default(),
             early_messages: EarlyMessages::default(),
             received_block: BlockTime::default(),
             next_termination_us: 0,
@@ -163,7 +166,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     fn load_intent(&mut self, key: IntentKey) -> IntentIndex {
         self.intents.find_index(key).unwrap_or_else(|| {
             let (lookup, early_messages) = (self.queries.find_outcome(key), self.early_messages.take(key.to_prefix()));
-            let intent = Intent::new(lookup, early_messages, &mut self.shared.voting_pool);
+            let intent = Intent::new(lookup, early_messages, &mut self.voting_pool);
             self.shared.unfinished.total_count += usize::from(intent.get_voting().is_some());
             self.shared.retries.count_intent();
             self.intents.insert(key, intent)
@@ -422,12 +425,17 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             self.prefetch_ahead(&dirty_indexes, position);
             let Some((intent, mut context)) = self.open_intent(index) else { continue };
             context.header.is_dirty = false;
-            if intent.advance_state(&mut context, &mut answers) {
+            let is_retained = intent.advance_state(&mut context, &mut answers);
+            let retired_voting = intent.retired_voting.take();
+            if is_retained {
                 let time_us = context.header.timers.find_next_time_us(context.now_us);
                 self.timers.schedule_intent(index, time_us);
             } else {
                 self.timers.schedule_intent(index, None);
                 self.intents.remove(index);
+            }
+            if let Some(voting) = retired_voting {
+                self.voting_pool.release_voting(voting);
             }
         }
         self.timers.flush_entries();

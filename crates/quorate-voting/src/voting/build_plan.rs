@@ -5,9 +5,9 @@ use quorate_types::{ExecutorIndex, ExecutorSet};
 use quorate_wire::CONGESTION_DELAY_US;
 
 use super::candidates::{Candidate, Candidates};
-use super::submission::FIRST_MARGIN_US;
 use crate::build_queue::BuildRole;
 use crate::context::Context;
+use crate::ledger_link::FIRST_MARGIN_US;
 use crate::timer::Timer;
 
 /// A build with a distant deadline is due after this long, because its pin would become stale.

@@ -1,6 +1,6 @@
 //! The requests for one intent, and this executor's builds of them.
 
-use quorate_rules::{RefusedRequest, Version};
+use quorate_rules::{RefusedRequest, Tally, Version};
 use quorate_types::{
     ActionHash, BlockTime, BuildError, BuiltTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome,
     RefusalReason, Request, RequestHash, Signature, TokenId,
@@ -8,7 +8,6 @@ use quorate_types::{
 use quorate_wire::{RequestSummary, RequestTag, VoteCheck};
 use smallvec::SmallVec;
 
-use super::records::Records;
 use crate::build_result::BuildNumber;
 use crate::context::Context;
 use crate::{BuildResult, Event, SharedQueries};
@@ -233,11 +232,11 @@ impl Candidates {
         &mut self,
         context: &mut Context,
         mut candidate: Candidate,
-        records: &Records,
+        tally: &Tally,
+        is_closed: bool,
     ) -> Option<&Candidate> {
-        let tally = records.get_tally();
         let (request_hash, request) = (candidate.request_hash, &candidate.request);
-        if let (None, Some(token), None) = (self.token, request.token, records.get_refusal_state()) {
+        if let (None, Some(token), false) = (self.token, request.token, is_closed) {
             self.token = Some(token);
             context.shared.unfinished.assign_intent(token);
         }

@@ -34,7 +34,6 @@ use self::exchange::Exchange;
 use self::policy::{Choice, Policy};
 pub(super) use self::pool::VotingPool;
 use self::records::Records;
-pub(super) use self::submission::LedgerLink;
 use self::submission::Submission;
 use self::termination::Termination;
 use super::Event;
@@ -114,7 +113,8 @@ impl Voting {
         }
         context.header.update_deadline(candidate.request.deadline_ms);
         candidate.is_shared = context.is_open() && !self.records.has_own_record() && self.certificate.is_none();
-        let added = self.candidates.add_candidate(context, candidate, &self.records);
+        let added =
+            self.candidates.add_candidate(context, candidate, self.records.get_tally(), self.records.is_closed());
         let Some(candidate) = added.filter(|candidate| candidate.is_shared) else { return false };
         context.broadcast_message(Message::Request { request: candidate.request.clone(), is_ingress: true });
         true
@@ -152,7 +152,8 @@ impl Voting {
         }
         context.header.update_deadline(request.deadline_ms);
         let candidate = Candidate::new(context.queries, request, sender);
-        let added = self.candidates.add_candidate(context, candidate, &self.records);
+        let added =
+            self.candidates.add_candidate(context, candidate, self.records.get_tally(), self.records.is_closed());
         if let Some(candidate) = added.filter(|_| is_ingress) {
             relay::relay_request(context, sender, &candidate.request);
         }

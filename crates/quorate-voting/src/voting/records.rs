@@ -39,6 +39,11 @@ impl Records {
         self.arrival_times_us[author]
     }
 
+    /// Returns whether this executor has written a close, synced or not.
+    pub fn is_closed(&self) -> bool {
+        self.get_refusal_state().is_some()
+    }
+
     pub fn get_refusal_state(&self) -> Option<&RefusalState> {
         self.closing.as_ref()?.get_state()
     }
@@ -155,7 +160,7 @@ impl Records {
     }
 
     fn append_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) -> LogSequence {
-        if record.close.is_some() && self.get_refusal_state().is_none() {
+        if record.close.is_some() && !self.is_closed() {
             let (earliest_block, request) = (context.shared.followed_block, candidates.find_first_request());
             self.merge_refusal_state(context, candidates, &RefusalState { earliest_block, request, accepted: None });
         }
@@ -175,7 +180,7 @@ impl Records {
 
     /// Returns whether the state has changed. The caller must then append a closed record.
     fn merge_refusal_state(&mut self, context: &mut Context, candidates: &Candidates, state: &RefusalState) -> bool {
-        if self.get_refusal_state().is_none() {
+        if !self.is_closed() {
             context.shared.unfinished.unassign_intent(candidates.get_token());
         }
         self.closing.get_or_insert_default().merge_state(context, state)

@@ -3,21 +3,18 @@
 //! A certificate holder that knows of no copy waits for its turn, sends the *first copy*, and tells its peers. Nothing
 //! but the deadline withholds that copy. Once a copy is known, every holder sends *repeats* if it appears to be lost.
 
-mod ledger_link;
 mod order;
-mod queue_model;
 
 use quorate_rules::{Certificate, CertifiedTransaction, SendWindow};
 use quorate_types::{ExecutorIndex, ExecutorSet};
 use quorate_wire::Message;
 
-use self::ledger_link::TransmissionKind;
-pub use self::ledger_link::{FIRST_MARGIN_US, LedgerLink};
 use self::order::Turn;
 use super::candidates::Candidate;
 use super::records::Records;
 use crate::Event;
 use crate::context::{Context, compute_backoff_us};
+use crate::ledger_link::{FIRST_MARGIN_US, TransmissionKind};
 use crate::timer::Timer;
 
 /// How much longer than the ledger's round trip a receipt takes without a queue.

@@ -1,11 +1,13 @@
 //! What a shard knows of its link to the ledger: how early a copy must leave, and whether one is lost or only queued.
 
+mod queue_model;
+
 use std::collections::VecDeque;
 
 use quorate_types::IntentKey;
 use quorate_wire::{CONGESTION_DELAY_US, LedgerDelay};
 
-use super::queue_model::QueueModel;
+use self::queue_model::QueueModel;
 
 /// The least time between a copy's predicted arrival and its deadline. It covers the error of cluster time and a
 /// preemption inside the system call.
