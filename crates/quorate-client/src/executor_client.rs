@@ -12,7 +12,7 @@ use quorate_api::proto::{
     StoredOutcome, StreamOutcomesRequest, executor_client,
 };
 use quorate_api::{ApiError, ErrorCode};
-use quorate_types::Address;
+use quorate_types::{Address, Backoff};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -24,8 +24,7 @@ use crate::options::{ClientOptions, Connector};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is silent for this long gets an HTTP/2 ping, and ends if that has no reply for as long again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2_500);
-const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(100);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 /// After an error that only an operator can correct, such as a revoked token.
 const PERMANENT_ERROR_DELAY: Duration = Duration::from_secs(5);
 
@@ -236,14 +235,18 @@ pub(crate) async fn request_temporary_signer(mut client: GrpcClient, intent_id: 
 
 #[derive(Default)]
 pub(crate) struct ReconnectBackoff {
-    delay: Duration,
+    failure_count: u32,
 }
 
 impl ReconnectBackoff {
     /// Doubles the delay. The result is random, so that all bots do not arrive at once.
     pub fn get_next_delay(&mut self, error: &ApiError) -> Duration {
-        self.delay = (self.delay * 2).clamp(FIRST_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
-        let delay = if error.is_transient() { self.delay } else { PERMANENT_ERROR_DELAY };
+        let delay = if error.is_transient() {
+            RECONNECT_BACKOFF.compute_delay(self.failure_count)
+        } else {
+            PERMANENT_ERROR_DELAY
+        };
+        self.failure_count = self.failure_count.saturating_add(1);
         rand::random_range(delay / 2..delay)
     }
 }

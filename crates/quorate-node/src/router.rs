@@ -11,7 +11,7 @@ use quorate_membership::{
 use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_spending::SpendingReporter;
-use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, Slot};
+use quorate_types::{Backoff, BlockTime, ExecutorIndex, ExecutorSet, Slot};
 use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Ticket};
 
 use crate::admission::PathMonitor;
@@ -30,9 +30,8 @@ const OLD_PIN_HOLD_US: u64 = 1_000_000;
 const QUORUM_RETURN_US: u64 = 1_000_000;
 const MAX_RETURN_PIN_LAG_SLOTS: Slot = 2;
 
-/// An unfinished recovery first reports what it waits for after this long. Each further report doubles the interval.
-const FIRST_WAIT_REPORT_US: u64 = 2_000_000;
-const MAX_WAIT_REPORT_INTERVAL_US: u64 = 60_000_000;
+/// The intervals at which an unfinished recovery reports what it waits for.
+const WAIT_REPORT_BACKOFF: Backoff = Backoff::from_us(2_000_000, 60_000_000);
 
 /// Work that the driver starts beside the router.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,8 +67,8 @@ pub struct FrameRouter<D: Driver, C> {
     old_pin_until_us: u64,
     /// See [`QUORUM_RETURN_US`].
     quorum_return_end_us: u64,
-    /// The time of the last [`Task::ReportWait`] or of the start, and the interval until the next.
-    wait_report_us: (u64, u64),
+    /// The time of the last [`Task::ReportWait`] or of the start, and the number of reports.
+    wait_reports: (u64, u32),
     is_superseded: bool,
 }
 
@@ -87,7 +86,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             tasks: VecDeque::new(),
             state: NodeState::default(),
             advanced_us: node.driver.get_monotonic_us(),
-            wait_report_us: (node.driver.get_monotonic_us(), FIRST_WAIT_REPORT_US),
+            wait_reports: (node.driver.get_monotonic_us(), 0),
             path_monitor: PathMonitor::default(),
             record_sender: RecordSender::default(),
             spending_reporter: SpendingReporter::new(nonce),
@@ -382,9 +381,10 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         node.quorum_path.store(self.path_monitor.update_path(self.advanced_us, sources, &local, get_link_queue_us));
         self.state = self.compute_state(local.newest_slot.unwrap_or(0));
         self.publish_min_default_pin();
-        let (reported_us, interval_us) = self.wait_report_us;
+        let (reported_us, report_count) = self.wait_reports;
+        let interval_us = WAIT_REPORT_BACKOFF.compute_delay_us(report_count);
         if let Some(wait) = self.tracker.get_recovery_wait().filter(|_| self.advanced_us >= reported_us + interval_us) {
-            self.wait_report_us = (self.advanced_us, MAX_WAIT_REPORT_INTERVAL_US.min(2 * interval_us));
+            self.wait_reports = (self.advanced_us, report_count + 1);
             self.tasks.push_back(Task::ReportWait(wait));
         }
         if local.is_activated && !self.is_superseded {

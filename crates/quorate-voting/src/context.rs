@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quorate_rules::{IntentKind, LogSequence, StoreCoverage, ViewId};
 use quorate_spending::Settlements;
-use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{Backoff, BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, View};
 
 use crate::build_queue::BuildQueue;
@@ -310,6 +310,6 @@ impl Context<'_> {
 }
 
 /// Returns `interval_us`, doubled `attempt_count` times.
-pub(super) fn compute_backoff_us(interval_us: u64, attempt_count: u64) -> u64 {
-    interval_us.saturating_mul(1 << attempt_count.min(20)).min(MAX_BACKOFF_US)
+pub(super) fn compute_backoff_us(interval_us: u64, attempt_count: u32) -> u64 {
+    Backoff::from_us(interval_us, MAX_BACKOFF_US).compute_delay_us(attempt_count)
 }

@@ -10,14 +10,13 @@ use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerError};
 use quorate_storage::SKIPPED_BLOCKS_FILE;
 use quorate_storage::{DataDirectory, StorageError};
-use quorate_types::{Signature, Slot};
+use quorate_types::{Backoff, Signature, Slot};
 
 use super::Tasks;
 use crate::alarms::Alarms;
 
 /// The delay of the next round doubles within these bounds while the nodes supply none of the blocks.
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(3600));
 /// The progress is stored after this many blocks.
 const STORE_INTERVAL_BLOCKS: Slot = 256;
 
@@ -165,9 +164,9 @@ impl Tasks {
             Ok(Box::new(blocks.map(|block| block.map(|block| (block.slot, self.list_foreign_signatures(&block))))))
         };
         let audit = BlockAudit { skipped_blocks: &self.skipped_blocks, alarms, subscribe_blocks: &subscribe_blocks };
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut failure_count = 0;
         loop {
-            std::thread::sleep(retry_delay);
+            std::thread::sleep(RETRY_BACKOFF.compute_delay(failure_count));
             let last_slot = self.skipped_blocks.list_ranges().last().map(|range| *range.end());
             if !self.node.is_ready() || !last_slot.is_some_and(|slot| ledger.has_scanned(slot)) {
                 continue;
@@ -179,7 +178,7 @@ impl Tasks {
             if remaining.is_empty() {
                 tracing::info!("checked the skipped blocks for thefts");
             }
-            retry_delay = if remaining == ranges { MAX_RETRY_DELAY.min(2 * retry_delay) } else { MIN_RETRY_DELAY };
+            failure_count = if remaining == ranges { failure_count + 1 } else { 0 };
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_types::Backoff;
 
 /// A bulk request has the smaller burst, so it yields to live requests, but only for a bounded time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,11 +21,10 @@ const MAX_BULK_WAIT_FACTOR: u32 = 4;
 /// A request fails instead of waiting for a pause that ends later than this.
 const MAX_PAUSE_WAIT: Duration = Duration::from_millis(100);
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const REQUEST_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 
 pub(super) fn compute_backoff(failure_count: u32) -> Duration {
-    FIRST_BACKOFF.saturating_mul(2_u32.saturating_pow(failure_count)).min(MAX_BACKOFF)
+    REQUEST_BACKOFF.compute_delay(failure_count)
 }
 
 /// The server has asked for a pause, and the request was not sent.

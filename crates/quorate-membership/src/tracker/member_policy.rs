@@ -2,7 +2,7 @@
 //!
 //! A member is removed only while something waits for it, so an idle cluster still starts from any quorum of disks.
 
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_types::{Backoff, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 use quorate_wire::Phase;
 
 use super::MembershipTracker;
@@ -89,7 +89,8 @@ impl MemberPolicy {
 
     fn has_passed_probation(&self, now_us: u64, index: ExecutorIndex) -> bool {
         let history = &self.histories[index];
-        let probation_us = MAX_PROBATION_US.min(MIN_PROBATION_US << history.removal_count.saturating_sub(1).min(8));
+        let probation_us = Backoff::from_us(MIN_PROBATION_US, MAX_PROBATION_US)
+            .compute_delay_us(history.removal_count.saturating_sub(1));
         history.healthy_since_us.is_some_and(|since_us| now_us >= since_us + probation_us)
     }
 

@@ -18,7 +18,7 @@ pub struct Prover {
     proposal: Option<Proposal>,
     /// The members that have got the present question. Asking one again takes a token.
     asked: ExecutorSet,
-    timeout_count: u64,
+    timeout_count: u32,
     wait: MemberWait,
 }
 
@@ -93,7 +93,7 @@ impl Prover {
         let may_repeat = is_overdue && context.try_take_tokens((reachable & self.asked).len(), Urgency::Low);
         let receivers = if may_repeat { reachable } else { reachable - self.asked };
         self.timeout_count =
-            if (reachable - self.asked).is_empty() { self.timeout_count + u64::from(is_overdue) } else { 0 };
+            if (reachable - self.asked).is_empty() { self.timeout_count + u32::from(is_overdue) } else { 0 };
         if !receivers.is_empty() || !context.header.timers.is_running(Timer::Members, context.now_us) {
             let timeout_us = compute_backoff_us(context.compute_member_timeout_us(), self.timeout_count);
             context.header.timers.set(Timer::Members, context.now_us + timeout_us);

@@ -39,7 +39,7 @@ pub struct Submission {
     first_turn: Option<Turn>,
     /// This executor's newest copy, or else the first that a peer has announced.
     known_copy: Option<KnownCopy>,
-    send_count: u64,
+    send_count: u32,
     /// A copy was due, but was not predicted to arrive in time.
     was_held: bool,
 }
