@@ -24,7 +24,7 @@ pub enum Guarantee {
     Deadline,
     /// Final answers and stored outcomes agree with the ledger and with each other.
     TrueAnswers,
-    /// All stored and answered refusals of an intent are equal in every field.
+    /// All stored and answered refusals of an intent are equal in every field, and have the timestamp of their slot.
     AgreedRefusal,
     /// An outcome has the token and the action of the request that landed, and `conflict` follows from the action.
     TrueDetails,
@@ -193,7 +193,7 @@ fn is_answer_durable(history: &History, intent: &IntentHistory, given: &GivenAns
     (given.outcome_holders | acceptors).len() >= history.quorum_size || may_have_abstainers && !acceptors.is_empty()
 }
 
-fn check_agreed_refusal(_: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+fn check_agreed_refusal(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
     let answered = intent.iter_answers().filter_map(|(call, given)| match &given.answer {
         Answer::Final { outcome, .. } if outcome.get_signature().is_none() && !call.request.flags.is_dry_run => {
             Some(outcome)
@@ -202,6 +202,11 @@ fn check_agreed_refusal(_: &History, _: IntentKey, intent: &IntentHistory) -> Re
     });
     let mut refusals = intent.stored_refusals.iter().chain(answered);
     let first = refusals.next();
+    if let Some(refusal) =
+        first.filter(|refusal| refusal.details.time_ms.map(u64::from) != Some(history.ledger.get_time_ms(refusal.slot)))
+    {
+        return Err(format!("the time is not that of the slot: {refusal:?}"));
+    }
     match refusals.find(|&other| Some(other) != first) {
         Some(other) => Err(format!("refusals differ: {first:?} and {other:?}")),
         None => Ok(()),

@@ -66,11 +66,12 @@ impl Closing {
             return Some(MemberState::Accepted(proposal.clone()));
         }
         self.draft.take_if(|draft| draft.0 != shared.view_id);
-        let (_, draft) = self.draft.get_or_insert_with(|| {
-            let block = shared.followed_block.max(shared.membership.epoch_time).max(state.earliest_block);
-            (shared.view_id, RefusalValue { reason, block, request: state.request.clone() })
-        });
-        Some(MemberState::Draft(draft.clone()))
+        let block = shared.followed_block.max(shared.membership.epoch_time).max(state.earliest_block);
+        // A start can skip to a slot whose timestamp it lacks. No export by time would hold a refusal with that block.
+        if self.draft.is_none() && block.time_ms > 0 {
+            self.draft = Some((shared.view_id, RefusalValue { reason, block, request: state.request.clone() }));
+        }
+        self.draft.as_ref().map(|(_, draft)| MemberState::Draft(draft.clone()))
     }
 
     pub fn leave_shard(&self, context: &mut Context) {
