@@ -15,4 +15,4 @@ A reviewer (a model) that had written none of them read the arguments at f39338f
 | [Two wrong clocks](bug-late-sends-and-landings.md) | Assumption | No other time source exists. The ledger's slots could outvote a large error. |
 | A request without `triggered_at_ms` | Holds for a wait in the network | A wait in a paused executor's socket has a kernel timestamp. |
 | [A cut configuration](bug-cut-configuration.md) | Assumption | The format cannot change. New files could demand a last line. |
-| [Differing reasons](bug-refusal-reasons-differ.md); [a second signed version](tokens-and-signatures.md) | Wrong as argued | Both are costs and not impossibilities. The entries are corrected. |
+| [Differing reasons](agreed-refusals.md); [a second signed version](tokens-and-signatures.md) | Wrong as argued | Both are costs and not impossibilities. The entries are corrected. |
