@@ -27,6 +27,7 @@ mod stop_history;
 mod summary;
 mod unfinished;
 mod view;
+mod vote_check;
 
 pub use catch_up::CatchUpFrame;
 pub use catch_up_request::{CatchUpReply, CatchUpRequest, CatchUpScope};
@@ -46,7 +47,7 @@ pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, StopStatus};
 pub use log_record::LogRecord;
 pub use membership::Membership;
-pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
+pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag};
 pub use packet::PacketCodec;
 pub use persistent_state::{Checkpoint, InheritedDamage, MAX_START_COUNT, PersistentState, StorePosition};
 use serde::Serialize;
@@ -58,6 +59,7 @@ pub use stop_history::{StopHistory, StopId};
 pub use summary::{RequestSummary, SignatureHead};
 pub use unfinished::UnfinishedIntent;
 pub use view::View;
+pub use vote_check::VoteCheck;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {

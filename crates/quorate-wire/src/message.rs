@@ -1,24 +1,12 @@
 //! Messages between the shards of different executors.
 
 use quorate_rules::{
-    ClaimNumber, Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest,
-    Version, ViewId,
+    ClaimNumber, Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest, ViewId,
 };
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, RequestHash, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, DecodeError, check_range};
-
-/// A hash of everything that a compact message leaves out. The receiver recomputes it from its own build.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct VoteCheck([u8; 8]);
-
-impl VoteCheck {
-    /// `version.request_hash` covers the intent key, and `version.digest` determines the expiry slot.
-    pub fn new(version: &Version) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64_with_seed(&version.digest.0, version.request_hash.0).to_le_bytes())
-    }
-}
+use crate::{Claim, DecodeError, VoteCheck, check_range};
 
 /// Four bytes of a request's hash. They name the request to a receiver that has not built it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
