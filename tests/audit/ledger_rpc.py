@@ -66,6 +66,17 @@ class LedgerRpc:
         slot = self.call_method("getBlockHeight") + slot_count
         wait_until(f"slot {slot}", lambda: self.newest_slot >= slot)
 
+    def wait_for_next_period(self, period_s: int) -> None:
+        """Returns once `newest_slot` is among the first blocks of a period."""
+
+        def read_period() -> int:
+            block = self.call_method("getBlock", self.call_method("getSlot"), {"transactionDetails": "none"})
+            return int(block["blockTime"]) // period_s
+
+        period = read_period()
+        wait_until(f"a block after period={period}", lambda: read_period() > period)
+        self.wait_for_slots(0)
+
     def read_landings(self) -> list[Landing]:
         """Reads every block so far, and checks each transaction's size, fee payer and signature."""
         landings, slots_by_blockhash = [], {}

@@ -50,7 +50,9 @@ def cut_all_power(audit: Audit) -> None:
 
 
 def start_three_cold(audit: Audit) -> None:
-    survivors = audit.choose_executors(3)
+    """Any three synced members suffice. A member that an earlier fault has removed may not be back yet."""
+    status = audit.cluster.call_executor(audit.names[0], "GET", "/v1/status")[1]
+    survivors = audit.random.sample(status["synced_members"], 3)
     audit.cluster.apply_fault("power_loss", audit.names)
     audit.restart_executors("cold start of three", survivors)
     audit.expect_service(survivors)
@@ -299,7 +301,7 @@ def fire_transfer(audit: Audit, name: str, expected: str | None) -> Exchange:
 
 def exhaust_next_period(audit: Audit, name: str) -> None:
     """Consecutive transfers land until those that did not fail have reached the cap."""
-    time.sleep(PROBE_CAP.period_s - time.time() % PROBE_CAP.period_s + 0.1)
+    audit.ledger.wait_for_next_period(PROBE_CAP.period_s)
     for _ in range(PROBE_CAP.lamports // TRANSFER_LAMPORTS):
         while fire_transfer(audit, name, "submitted").response.get("has_failed"):
             pass
@@ -321,13 +323,11 @@ def restart_with_exhausted_cap(audit: Audit) -> None:
     """A cap stays used up through a power loss of all, and through the loss of a majority's disks, one at a time."""
     for kind, groups in (("power_loss", [audit.names]), ("wipe", [[name] for name in audit.choose_executors(3)])):
         exhaust_next_period(audit, audit.names[0])
-        period_end = time.time() - time.time() % PROBE_CAP.period_s + PROBE_CAP.period_s
         for targets in groups:
             audit.cluster.apply_fault(kind, targets)
             audit.restart_executors("cold start of five" if kind == "power_loss" else kind, targets)
-        exchange = fire_transfer(audit, groups[-1][0], None)
-        is_same_period = exchange.received_at < period_end or exchange.get_deadline() < period_end
-        assert not is_same_period or exchange.response.get("status") != "submitted", f"{kind}: exchange={exchange}"
+        # `check_spending` reports it if it lands in the same period.
+        fire_transfer(audit, groups[-1][0], None)
         audit.heal_cluster()
 
 
