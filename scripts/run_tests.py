@@ -21,6 +21,8 @@ from job_runner import CORE_COUNT, REPOSITORY, TARGET_DIRECTORY, Job, run_jobs
 # The cores that one cluster of real processes gets, here and in .config/nextest.toml.
 CLUSTER_CORE_COUNT = 4
 CLUSTER_TESTS = "package(=quorate) & kind(test)"
+# It builds a second binary.
+UPGRADE_TESTS = "binary(=operations) & test(/^upgrades::/)"
 SIMULATOR_TESTS = "package(=quorate-simulator)"
 # With --workspace every command has the same features, so that each dependency compiles once.
 NEXTEST = "cargo nextest run --frozen --workspace"
@@ -73,6 +75,7 @@ class Suite:
 # The longest jobs start first.
 SUITES = [
     Suite("solana", "scripts/test-solana -p no:cacheprovider", [BUILD, PACKAGES, VALIDATOR], PYTEST_SHARD, 4),
+    Suite("upgrade", f"env CARGO_BUILD_JOBS={min(8, CORE_COUNT)} {NEXTEST} -E '{UPGRADE_TESTS}'", [BUILD]),
     Suite("audit", ".venv/bin/python tests/audit/run_audit.py", [BUILD, PACKAGES]),
     Suite(
         "simulator",
@@ -81,7 +84,7 @@ SUITES = [
         NEXTEST_SHARD,
         2,
     ),
-    Suite("cluster", f"{NEXTEST} -E '{CLUSTER_TESTS}'", [BUILD], NEXTEST_SHARD, 16),
+    Suite("cluster", f"{NEXTEST} -E '{CLUSTER_TESTS} - ({UPGRADE_TESTS})'", [BUILD], NEXTEST_SHARD, 24),
     Suite("python", f"{PYTEST} sdk/python", [BUILD, PACKAGES], needs_registry=True),
     Suite("interop", f"{PYTEST} tests/interop", [BUILD, PACKAGES], PYTEST_SHARD, 2),
     Suite("typescript", "npm --prefix sdk/typescript test", [BUILD, PACKAGES], needs_registry=True),

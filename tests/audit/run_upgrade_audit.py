@@ -150,7 +150,7 @@ def interrupt_migration(deployment: Deployment) -> None:
     def is_prepared(name: str) -> bool:
         return (deployment.directory / "cluster/data" / name / "migration/digest").exists()
 
-    wait_until("the migration has begun", count_migrating)
+    wait_until("the migration has begun", lambda: count_migrating() > 0)
     for kill_index in range(MIGRATION_KILL_COUNT):
         end_s = time.monotonic() + (random.uniform(0, 3) if kill_index < MIGRATION_KILL_COUNT / 2 else 60)
         watched_name = random.choice(list(HOSTS))
