@@ -31,7 +31,7 @@ const ALIGNMENT_BYTES: usize = 4096;
 /// It finds the repeated keys. Higher levels add entropy coding, which gains little on hashes and signatures.
 const COMPRESSION_LEVEL: i32 = -1;
 
-/// Returns whether an arrival's `digest` is that of `body`. The releases up to b289f67 hashed all of its bytes.
+/// Returns whether an arrival's `digest` is that of `body`. The releases up to 0.2.0 hashed all of its bytes.
 pub fn matches_stored_digest(body: &[u8], digest: Digest) -> bool {
     Digest::from_transaction(body) == digest || Digest::from_bytes(body) == digest
 }
