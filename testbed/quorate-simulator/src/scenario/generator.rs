@@ -39,6 +39,8 @@ const TOKEN_SEED_PERIOD: u64 = 3;
 const NO_GRACE_SEED_PERIOD: u64 = 2;
 /// One in this many seeds has cluster documents.
 const DOCUMENT_SEED_PERIOD: u64 = 7;
+/// One seed in this many has long phases instead of independent faults.
+const PHASE_SEED_PERIOD: u64 = 7;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
@@ -79,8 +81,13 @@ impl Scenario {
             random,
         };
         let mut scenario = Self { awaits_readiness: generator.random.random_bool(0.95), ..Self::new(settings) };
-        generator.add_triggers(&mut scenario);
-        generator.add_faults(&mut scenario);
+        if seed % PHASE_SEED_PERIOD == 5 {
+            generator.rotates_fee_payer = false;
+            generator.add_phases(&mut scenario);
+        } else {
+            generator.add_triggers(&mut scenario);
+            generator.add_faults(&mut scenario);
+        }
         if seed % TOKEN_SEED_PERIOD == 1 {
             generator.add_tokens(&mut scenario);
         }
@@ -185,7 +192,7 @@ impl Generator {
         }
     }
 
-    fn draw_trigger(&mut self, intent_number: u64) -> Trigger {
+    pub fn draw_trigger(&mut self, intent_number: u64) -> Trigger {
         let ingress_count = self.random.random_range(1..=2);
         Trigger {
             action: match self.random.random_range(0..20) {

@@ -2,6 +2,7 @@
 
 mod episodes;
 mod generator;
+mod phases;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 

@@ -66,6 +66,18 @@ fn start_without_a_peer_waits_for_the_record_payer() {
     await_activation(&mut world, A);
 }
 
+#[test]
+fn record_counts_only_once_a_quorum_has_followed_its_block() {
+    let mut world = start_world(create_settings());
+    kill_executors(&mut world, &[E]);
+    let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 15 * SECOND }.with_targets([B, C]));
+    restart_executor(&mut world, A, FaultKind::Kill);
+    world.run_for(10 * SECOND);
+    assert_eq!((count_records(&world), get_wait(&world, A)), (1, Some(RecoveryWait::Record { missing: to_set(&[E]) })));
+    world.undo_fault(lag);
+    await_activation(&mut world, A);
+}
+
 /// Starts a clone of A beside D and E, while the original runs beside B and C.
 fn split_cluster(world: &mut World) {
     world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([B, C]));
@@ -202,6 +214,18 @@ fn stop_is_not_final_during_a_ledger_outage() {
     world.set_stopped(to_set(&ALL), true);
     assert!(!world.wait_until(20 * SECOND, has_final_stop));
     assert_eq!(world.find_stopped_executors(), to_set(&ALL));
+}
+
+#[test]
+fn stop_is_not_final_while_a_member_lacks_it() {
+    let mut world = start_world(create_settings());
+    let unfunded = world.apply_fault(FaultKind::UnfundedRecordPayer.with_targets(ALL));
+    kill_executors(&mut world, &[E]);
+    world.set_stopped(to_set(&[A, B, C, D]), true);
+    assert!(!world.wait_until(20 * SECOND, has_final_stop));
+    world.undo_fault(unfunded);
+    world.set_stopped(to_set(&[A, B, C, D]), true);
+    assert!(world.wait_until(10 * SECOND, has_final_stop));
 }
 
 /// A, B and C are the members. B and C are lost for good, and the others restart.
