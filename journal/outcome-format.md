@@ -1,50 +1,30 @@
-# Bookkeeping fields in 160 bytes, and cursors that detect another disk
+# Outcomes with their ids, labels and block times
 
 ## Problem
 
-A desk needs each outcome's time, token, fee payer, fee and execution result. Written out they take over 100 bytes (a token's
-name up to 48, an address 32), and 28 were free: the limit is 160 per intent, and the record, the index and a merge took 128 to 130.
+An outcome had a fixed size and only the hash of its id, so an export could not be joined with a bot's own records. Its time was the local clock of each executor, so an export merged
+five copies by their median, and could not be exact after a disk was replaced.
 
-## The record
+## Decision
 
-| Field | Options | Chosen |
-| --- | --- | --- |
-| Token, fee payer | An index into the configuration; a replicated dictionary; a hash | A 32-bit hash. Executors' files differ during a reload, so an index would name the wrong token. Each store keeps the names that it has seen. After a wipe, the name of a token that was revoked earlier is lost there. |
-| Execution error | Text; Solana's own encoding (up to 8 bytes); kind, index and code | The last, in 6 bytes. The variants' numbers and names come from Solana's crate, not from a table of ours. |
-| Solana slot | 6 bytes; its lead over the block height | The lead, in 4 bytes. |
-| Time | The trigger's; the deadline; when it was recorded | When it was recorded. A landing that is known only from a block has no trigger, and a stale trigger's time lies in a closed period. The price is that executors differ by a one-way delay. |
+An outcome has one slot and that block's timestamp, and the id, label, strategy, token and charge of its request. Directory format 7 stores it as follows.
 
-Version 2 is version 1 followed by fields in which zero means empty, so one decoder reads both. Full segments are never
-migrated: rewriting a day's 400 GB would take longer than any upgrade may. Only the last, partial segment is rewritten.
+| Option | Result |
+| --- | --- |
+| Records of variable length | The offset of a record no longer follows from its sequence number. The index, the parity file, the salvage of damaged segments and the overwrite of the last segment's records all rely on that. |
+| A fixed record with room for the longest id and label | Over 400 bytes per outcome, mostly zeros. |
+| A second file of request data per segment | Two files must be replaced atomically, and copied together. |
+| Records of 128 bytes, and their request data behind them in the same file | Chosen. About 202 bytes with an id of 40 bytes, against 146 before. A full segment is one self-contained file, which a later start can copy as it is. Memory per outcome does not change. |
 
-Between regions, a request carries its token only when it differs from that of the packet's previous request. Compact
-outcomes did not grow, because the receiver has the fee and the payer from its own build.
+The manifest has each segment's range of slots and times, so an export and a state transfer skip whole segments. The retention counts from the later of the slot and the pin. Counted from the
+pin alone, it could drop a late refusal from a period that an export still took for complete.
 
-A binary search over times was rejected, since a recovery appends its peers' older outcomes. Each full segment's earliest and
-latest time is stored instead, in 20 bytes.
+## The id on the wire
 
-## Cursors
+Every executor needs the id, so the request carries it. Sent plainly beside the key, ids of 32 bytes made the simulator's tests of narrow links fail. The request now has the id in place of the
+key, and each link omits the prefix that the id, the label and the strategy share with the previous request.
 
-A cursor named a sequence number and the key before it. After a wipe the peers' order is nearly the same, so that key often
-matched although other outcomes had moved across the cursor. A running hash of all keys would be exact, but costs 8 bytes per
-record or a scan. A store now records a random id and its length at every start, and a cursor is valid if each start since
-its own found at least that many outcomes. That also covers a restored backup.
+## Voters are not exported
 
-## Two ways in which the first export was silently incomplete
-
-It read the first ready executor, and an isolated one is ready. It now prefers one that reaches a quorum and has followed the
-ledger. And an executor that was cut off from its peers stores their landings from blocks, without a token, so a token filter
-dropped them for good. Records are immutable, and a second record per key would repeat keys in the stream. Such outcomes
-therefore pass the filter, and the command completes them from the peers.
-
-## Speed of the export
-
-`quorate dev` with 600,020 outcomes, on a busy machine, one run each. Most of the first version's time went into the general base58
-encoder, which `five8` replaced.
-
-| `quorate outcomes` | With `bs58`, s | With `five8`, s |
-| --- | --- | --- |
-| All, as JSON lines; as CSV | 5.7; 6.1 | 1.4; 1.5 |
-| `--token`, 20 matches | 0.14 | 0.18 |
-| `--since`, the last 12,000 or so | 0.15 | 0.11 |
-| `--ids` with 100,000 ids; with one | 1.7; 0.07 | 1.0; 0.03 |
+Two executors can hold different certificates of the same bytes, so `voters` differs between replicas. Agreeing on one would cost a round per landing. An export leaves the field empty; the stream
+and `quorate explain` still have it.

@@ -125,7 +125,7 @@ paths:
           schema: { type: integer, minimum: 0 }
         - name: token
           in: query
-          description: Only outcomes of the API token with this name, and those with a time whose token is unknown.
+          description: Only outcomes of the API token with this name. The page ends before a landing that is still provisional.
           schema: { type: string }
         - name: limit
           in: query
@@ -601,6 +601,10 @@ components:
         next_cursor: { type: string }
         position: { type: integer, minimum: 0, description: How many outcomes precede `next_cursor`. }
         end_position: { type: integer, minimum: 0, description: How many outcomes the executor has. }
+        checkpoint_slot:
+          description: Every retained outcome with an earlier slot precedes `next_cursor`. Null unless the page has caught up.
+          type: [integer, "null"]
+        checkpoint_time_ms: { type: [integer, "null"], description: "The same, for `time_ms`." }
     FoundOutcomes:
       type: object
       additionalProperties: false
@@ -629,6 +633,9 @@ components:
         intent_id: { type: [string, "null"] }
         label: { type: [string, "null"] }
         strategy: { type: [string, "null"], description: "The name of a custom strategy, or the kind of a built-in action." }
+        is_provisional:
+          description: The executor knows this landing only from its block so far, so its token, id, label and strategy are null.
+          type: boolean
         has_failed:
           description: The ledger executed the transaction with an error. It paid its fee, and the id is used up.
           type: boolean
@@ -768,14 +775,8 @@ components:
         ledger: { $ref: "#/components/schemas/LedgerStatus" }
         configuration: { $ref: "#/components/schemas/Configuration" }
         caps: { type: array, items: { $ref: "#/components/schemas/CapStatus" } }
-        refilled_periods: { type: array, items: { $ref: "#/components/schemas/Period" } }
-    Period:
-      type: object
-      additionalProperties: false
-      required: [since_ms, until_ms]
-      properties:
-        since_ms: { type: integer, minimum: 0 }
-        until_ms: { type: integer, minimum: 0 }
+        checkpoint_slot: { type: integer, description: The executor has every retained outcome before this slot. }
+        checkpoint_time_ms: { type: integer, description: The Unix time of that slot's block. }
     CapStatus:
       type: object
       additionalProperties: false
@@ -934,7 +935,6 @@ components:
         handshake_error: { type: [string, "null"] }
         configuration_hash: { type: [string, "null"] }
         last_mismatch_time_ms: { type: [integer, "null"], minimum: 0 }
-        compared_outcome_count: { type: integer, minimum: 0 }
     LatencyBucket:
       type: object
       additionalProperties: false

@@ -67,7 +67,7 @@ def test_cluster_description_has_the_documented_keys(audit: Audit) -> None:
         assert Path(executor["data_dir"]).is_absolute()
         file_names = {path.name.removesuffix(".tmp") for path in Path(executor["data_dir"]).iterdir()}
         file_names.remove("cluster-document")
-        assert file_names == {"alarms-spare", "identity", "ledger", "log", "outcomes", "pending-landings"}
+        assert file_names == {"alarms-spare", "identity", "ledger", "log", "outcomes"}
 
 
 def test_only_health_and_metrics_need_no_token(audit: Audit) -> None:

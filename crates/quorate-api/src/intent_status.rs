@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
-use quorate_types::{Answer, Execution, ExecutorSet, Outcome, OutcomeStatus, Signature, Slot};
+use quorate_types::{Answer, Execution, ExecutorSet, Outcome, OutcomeStatus, RequestMetadata, Signature, Slot};
 use serde_json::{Value, json};
 
 use crate::error::{ApiError, ErrorCode};
@@ -169,7 +169,7 @@ impl proto::StoredOutcome {
             OutcomeStatus::Submitted { .. } => ("submitted", None),
             OutcomeStatus::Refused { reason } => ("refused", Some(reason.to_string())),
         };
-        let metadata = &outcome.details.metadata;
+        let metadata = if outcome.is_provisional { &RequestMetadata::default() } else { &outcome.details.metadata };
         let Execution { error, fee_lamports, solana_slot } = outcome.details.execution;
         Self {
             intent_key: outcome.key.to_string(),
@@ -185,6 +185,7 @@ impl proto::StoredOutcome {
             intent_id: metadata.get_intent_id().map(str::to_owned),
             label: metadata.get_label().map(str::to_owned),
             strategy: metadata.get_strategy().map(str::to_owned),
+            is_provisional: outcome.is_provisional,
             has_failed: error.is_some(),
             execution_error: error.map(|error| error.to_string()),
             fee_lamports,

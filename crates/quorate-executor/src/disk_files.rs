@@ -66,7 +66,7 @@ impl DiskFiles {
         log.append_mirrored(&batch);
         log.sync()?;
         let is_formatted = directory.get_state() == DirectoryState::Formatted;
-        let replay = replay_log(records, is_formatted, store.get_count());
+        let replay = replay_log(records, is_formatted);
         store.import(&replay.outcomes)?;
         Ok((Self { log, store, fingerprints }, replay))
     }

@@ -2,7 +2,7 @@
 
 use quorate_storage::{DataDirectory, Log, LogListener, OutcomeStore, RecordBatch, StorageError, Ticket};
 use quorate_types::{BlockTime, Budget, Slot};
-use quorate_wire::{LogRecord, PersistentState};
+use quorate_wire::{Coverage, LogRecord, PersistentState};
 
 use crate::emergency_stop::EmergencyStop;
 use crate::fingerprint::FingerprintWriter;
@@ -29,7 +29,8 @@ impl LogListener for IgnoringListener {
 pub fn write_initial_state(directory: &DataDirectory, store: &OutcomeStore, state: InitialState) -> anyhow::Result<()> {
     EmergencyStop::open(directory.get_path())?.set_applied(state.is_stopped)?;
     let persistent_state = PersistentState {
-        followed_slot: state.checkpoint.slot,
+        final_block: state.checkpoint,
+        coverage: Coverage::from_block(state.checkpoint),
         outcome_count: store.get_synced_count(),
         retention_watermark: state.retention_watermark,
         ..PersistentState::from_init()

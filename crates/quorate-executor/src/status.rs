@@ -52,7 +52,6 @@ impl StatusSources<'_> {
             submitted_count: counters.submitted_count,
             failed_count: counters.failed_count,
             retained_since_ms: self.estimate_retained_since_ms(),
-            refilled_periods: Vec::new(),
             refusal_counts: counters
                 .refusal_counts
                 .iter()
@@ -171,7 +170,6 @@ impl StatusSources<'_> {
                 .round_trip_us
                 .filter(|_| !status.is_silent)
                 .map(|round_trip_us| to_ms(round_trip_us as i64)),
-            compared_outcome_count: status.compared_outcome_count,
             mismatch_count: counters.mismatch_counts[peer],
             last_mismatch_field: reported_field
                 .or(counters.last_mismatches[peer].map(|(_, field)| field))

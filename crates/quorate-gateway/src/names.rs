@@ -37,7 +37,7 @@ impl Names {
     pub fn describe_outcome(&self, outcome: &Outcome, executor_names: &[String]) -> StoredOutcome {
         let format_name = |name: Option<&String>, id| name.cloned().unwrap_or_else(|| format_unnamed_id(id));
         StoredOutcome {
-            token: outcome.details.token.map(|id| format_name(self.tokens.get(&id), id.0)),
+            token: outcome.get_final_token().map(|id| format_name(self.tokens.get(&id), id.0)),
             fee_payer: outcome.details.fee_payer.map(|id| format_name(self.fee_payers.get(&id), id.0)),
             ..StoredOutcome::from_outcome(outcome, executor_names)
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
-use quorate_types::{IntentKey, OutcomeFilter, TokenId};
+use quorate_types::{BlockTime, IntentKey, OutcomeFilter, TokenId};
 use tokio::time::Instant;
 
 use crate::cursor::OutcomeCursor;
@@ -22,6 +22,8 @@ pub(crate) struct OutcomeReader {
     caller: Arc<Caller>,
     filter: OutcomeFilter,
     next_sequence: u64,
+    /// A checkpoint that no page has reported yet, and the number of outcomes that include those before it.
+    pending_checkpoint: Option<(BlockTime, u64)>,
 }
 
 impl OutcomeReader {
@@ -54,22 +56,41 @@ impl OutcomeReader {
             token: token.as_deref().map(TokenId::from_name),
             ..OutcomeFilter::default()
         };
-        Ok(Self { service, caller, filter, next_sequence })
+        Ok(Self { service, caller, filter, next_sequence, pending_checkpoint: None })
     }
 
     /// Waits at most `wait` for an outcome after the cursor, and returns the next ones that match the filter.
     pub async fn read_page(&mut self, max_length: usize, wait: Duration) -> Result<OutcomePage, ApiError> {
-        let (store, deadline) = (self.service.engine.get_outcome_store(), Instant::now() + wait);
-        while store.get_synced_count() <= self.next_sequence && Instant::now() < deadline {
+        let deadline = Instant::now() + wait;
+        let previous_sequence = self.next_sequence;
+        loop {
+            let store = self.service.engine.get_outcome_store();
+            if store.get_synced_count() > previous_sequence || Instant::now() >= deadline {
+                let page = self.search_store(max_length).await?;
+                // A token filter makes no progress at a provisional landing.
+                if page.position > previous_sequence || Instant::now() >= deadline {
+                    return Ok(page);
+                }
+            }
             tokio::time::sleep_until(deadline.min(Instant::now() + POLL_INTERVAL)).await;
         }
-        let (filter, next_sequence) = (self.filter.clone(), self.next_sequence);
+    }
+
+    async fn search_store(&mut self, max_length: usize) -> Result<OutcomePage, ApiError> {
+        let (state, store) = (self.service.get_engine_state(), self.service.engine.get_outcome_store());
+        check_ready(&state)?;
+        // The store has synced the outcomes before a checkpoint when that is published.
+        let end_sequence = store.get_synced_count();
+        self.pending_checkpoint.get_or_insert((state.checkpoint, end_sequence));
+        let (filter, mut sequences) = (self.filter.clone(), self.next_sequence..end_sequence);
         let search = move |service: &Service| {
-            check_ready(&service.get_engine_state())?;
             let (store, names) = (service.engine.get_outcome_store(), service.update_names());
-            let page = store
-                .search(next_sequence..store.get_synced_count(), max_length, &filter)
-                .map_err(report_disk_error)?;
+            if filter.token.is_some() {
+                let filter = OutcomeFilter { token: None, needs_provisional: true, ..filter.clone() };
+                let page = store.search(sequences.clone(), 1, &filter).map_err(report_disk_error)?;
+                sequences.end = page.outcomes.first().map_or(page.next_sequence, |(sequence, _)| *sequence);
+            }
+            let page = store.search(sequences, max_length, &filter).map_err(report_disk_error)?;
             let (executor_index, executor_names) = (service.settings.executor_index, &service.settings.executor_names);
             let cursor = OutcomeCursor { executor_index, next_sequence: page.next_sequence, epoch: store.get_epoch() };
             Ok(OutcomePage {
@@ -81,10 +102,13 @@ impl OutcomeReader {
                 next_cursor: cursor.to_string(),
                 position: page.next_sequence,
                 end_position: store.get_count(),
+                ..OutcomePage::default()
             })
         };
-        let page = self.service.run_read(&self.caller, search).await?;
+        let mut page = self.service.run_read(&self.caller, search).await?;
         self.next_sequence = page.position;
+        let passed = self.pending_checkpoint.take_if(|(_, outcome_count)| *outcome_count <= page.position);
+        (page.checkpoint_slot, page.checkpoint_time_ms) = passed.map(|(block, _)| (block.slot, block.time_ms)).unzip();
         Ok(page)
     }
 }

@@ -139,8 +139,10 @@ impl Service {
         };
         let (mut status, names) = self.run_blocking(collect_status).await?;
         status.configuration.iter_mut().for_each(|configuration| self.tokens.complete_configuration(configuration));
-        let NodeState { pin_slot, is_ready, has_quorum, is_stopped, .. } = self.get_engine_state();
+        let NodeState { pin_slot, is_ready, has_quorum, is_stopped, checkpoint, .. } = self.get_engine_state();
         Ok(ExecutorStatus {
+            checkpoint_slot: checkpoint.slot,
+            checkpoint_time_ms: checkpoint.time_ms,
             name: self.settings.get_executor_name().to_owned(),
             region: self.settings.region.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),

@@ -2,12 +2,12 @@
 
 use std::sync::atomic::Ordering;
 
+use quorate_recovery::{LandingDigest, merge_outcomes, read_repaired_outcome};
 use quorate_rules::FeePayerAddress;
-use quorate_types::{BlockTime, Execution, FeePayerId, IntentKey, Outcome, Signature};
+use quorate_types::{BlockTime, Execution, FeePayerId, IntentKey, Signature};
 use quorate_voting::{Event, PREFETCH_BATCH_COUNT};
 use quorate_wire::Landing;
 
-use crate::catch_up::LandingDigests;
 use crate::{Driver, Node, RouterInput, ShardBatches, ShardInput};
 
 /// A new block waits for the longest round trip and this long. By then its submitters' outcomes, which also name the
@@ -39,7 +39,7 @@ impl<D: Driver> Node<D> {
     /// passes the blocks after [`Task::ScanBlocks`](super::Task::ScanBlocks) in order, and omits none that has a landing.
     pub async fn scan_block(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) {
         let (has_unknown, digest) = self.store_landings(block, entries).await;
-        self.landing_digests.lock().add_block(block.slot, digest);
+        self.recovery.blocks.lock().add_block(block, digest);
         self.broadcast_input(|| ShardInput::Block(block));
         if has_unknown {
             // A replay of many blocks runs no faster than the disk.
@@ -54,13 +54,17 @@ impl<D: Driver> Node<D> {
     }
 
     /// Returns whether any landing had no outcome yet, and the digest of all.
-    async fn store_landings(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) -> (bool, u64) {
+    async fn store_landings(
+        &self,
+        block: BlockTime,
+        entries: impl Iterator<Item = BlockEntry>,
+    ) -> (bool, LandingDigest) {
         let has_receipts = !self.driver.get_ledger_delay().lacks_receipts;
         let delay_us = self.cluster.max_round_trip_us / if has_receipts { 1 } else { 2 } + BLOCK_DELAY_MARGIN_US;
         if let Some(remaining_us) = delay_us.checked_sub(self.driver.get_slot_age_us(block.slot)) {
             self.driver.sleep(remaining_us).await;
         }
-        let (mut unknown, mut digest) = (self.create_shard_batches(), 0_u64);
+        let (mut unknown, mut digest) = (self.create_shard_batches(), LandingDigest::default());
         let fee_payers = self.get_fee_payers();
         let mut entries = entries.filter(|entry| fee_payers.watched.contains(&entry.fee_payer)).peekable();
         let mut batch = Vec::new();
@@ -69,11 +73,12 @@ impl<D: Driver> Node<D> {
             batch.extend(entries.by_ref().take(PREFETCH_BATCH_COUNT).map(BlockEntry::to_landing));
             self.driver.prefetch_outcomes(batch.iter().map(|landing| landing.key));
             for landing in &batch {
-                digest = digest.wrapping_add(LandingDigests::hash_key(landing.key));
-                match self.read_repaired_outcome(landing.key).await {
+                digest.add_key(landing.key);
+                match read_repaired_outcome(&self.driver, landing.key).await {
                     // A shard would wait for a repair, although the block shows what the damaged record was.
                     None if self.has_inherited_damage(landing.key) => {
-                        self.import_inherited_outcomes(&[landing.to_outcome(block)]).await;
+                        // The repair of a quarantined key does not fail.
+                        _ = merge_outcomes(self, self.cluster.get_own_index(), vec![landing.to_outcome(block)]).await;
                     }
                     None => unknown.push(landing.key.to_prefix(), *landing),
                     Some(outcome) if outcome.get_signature() == Some(&landing.signature) => {}
@@ -83,21 +88,9 @@ impl<D: Driver> Node<D> {
                 }
             }
         }
-        let start_sequence = self.driver.get_store_status().outcome_count;
         let has_unknown = unknown.iter_mut().any(|(_, landings)| !landings.is_empty());
         if has_unknown && !self.try_import_landings(block, &mut unknown).await {
             self.pass_landings(block, &mut unknown).await;
-        }
-        for landing in unknown.iter_mut().flat_map(|(_, landings)| &*landings) {
-            if self
-                .driver
-                .read_outcome(landing.key)
-                .await
-                .is_ok_and(|stored| stored.is_some_and(|outcome| outcome.action_hash.is_none()))
-            {
-                self.record_incomplete_outcomes(start_sequence);
-                break;
-            }
         }
         (has_unknown, digest)
     }
@@ -108,16 +101,10 @@ impl<D: Driver> Node<D> {
         if block.slot <= self.last_logged_slot.load(Ordering::Relaxed) {
             return false;
         }
-        let is_import_allowed = self.is_import_allowed.read().await;
-        if *is_import_allowed {
-            let landings = landings.iter_mut().flat_map(|(_, landings)| &*landings);
-            let outcomes = Vec::from_iter(landings.map(|landing| landing.to_outcome(block)));
-            self.driver.import_outcomes(&outcomes).await;
-            let create_event =
-                |outcome: &Outcome| RouterInput::Event(outcome.key, Event::UnknownLanding { slot: block.slot });
-            self.driver.send_to_router(&mut outcomes.iter().map(create_event).collect());
-        }
-        *is_import_allowed
+        let Some(_import_guard) = self.recovery.lock_imports().await else { return false };
+        let landings = landings.iter_mut().flat_map(|(_, landings)| &*landings);
+        self.driver.import_outcomes(&Vec::from_iter(landings.map(|landing| landing.to_outcome(block)))).await;
+        true
     }
 
     async fn pass_landings(&self, block: BlockTime, landings: &mut ShardBatches<Landing>) {

@@ -1,9 +1,8 @@
-//! Keeps the log short by discarding records that the outcome store or a later record has replaced.
+//! Stores how far the outcome store is complete, and keeps the log short
+//! by discarding records that the outcome store or a later record has replaced.
 
-use std::sync::atomic::Ordering;
-
-use quorate_types::Slot;
-use quorate_wire::Checkpoint;
+use quorate_types::{BlockTime, Slot};
+use quorate_wire::Coverage;
 
 use crate::{Driver, Node, RouterInput, ShardInput};
 
@@ -37,29 +36,51 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    /// Returns the retention watermark as far as this executor's own setting accounts for it. Outcomes between this slot and
-    /// the view's floor are kept, but an absent one proves nothing.
-    pub(super) fn get_own_retention_watermark(&self) -> Slot {
-        let own_floor = self.settings.compute_retention_watermark(self.feed_slot.load(Ordering::Relaxed));
-        self.view.load().retention_watermark.min(own_floor)
-    }
-
     /// Syncs the store and the progress. Returns the slot below which the store may then drop outcomes. The progress may
     /// have a higher floor from a peer, which says only that outcomes may be missing.
     async fn store_checkpoint(&self) -> Slot {
-        let checkpoint = self.query_router(RouterInput::CreateCheckpoint).await;
+        let coverage = self.create_coverage().await;
         let outcome_count = self.driver.sync_store().await;
-        let retention_watermark = self.store_progress(Some((Box::new(checkpoint), outcome_count)), 0).await;
-        retention_watermark.min(self.settings.compute_retention_watermark(checkpoint.followed_slot))
+        let retention_watermark = self.store_progress(Some((coverage, outcome_count)), 0).await;
+        self.checkpoint.store(self.get_checkpoint().max(coverage.checkpoint));
+        retention_watermark.min(self.settings.compute_retention_watermark(coverage.followed.slot))
+    }
+
+    /// Returns the block before which the store has synced every outcome, except for those that the retention drops.
+    pub fn get_checkpoint(&self) -> BlockTime {
+        self.checkpoint.load()
+    }
+
+    /// Returns what the store will hold after its next sync.
+    async fn create_coverage(&self) -> Coverage {
+        let (followed, verified) = {
+            let blocks = self.recovery.blocks.lock();
+            (blocks.get_followed_block(), blocks.get_verified_block())
+        };
+        let checkpoint = self.find_checkpoint(verified).await.unwrap_or_default();
+        // An inherited hash may stand for an outcome of any slot.
+        if self.count_inherited_hashes() > 0 {
+            Coverage::default()
+        } else {
+            Coverage { followed, verified, checkpoint }
+        }
+    }
+
+    /// A refusal needs the close of every member, and its slot is at least that of each close and of its epoch's record. So a
+    /// synced member has the refusals before `verified`, unless it has an undecided close before it.
+    async fn find_checkpoint(&self, verified: BlockTime) -> Option<BlockTime> {
+        let is_ready = self.is_ready();
+        let decided_slot =
+            self.call_tracker(|tracker, _| tracker.is_active_synced_member().then(|| tracker.get_decided_slot())).await;
+        let block = self.recovery.blocks.lock().find_block(decided_slot.filter(|_| is_ready)?)?.min(verified);
+        // Each shard has then published the closes that preceded the tracker's reply.
+        self.query_shards(ShardInput::Flush).await;
+        Some(self.find_earliest_close_time().map_or(block, |close_block| close_block.min(block)))
     }
 
     /// Syncs the progress with at least these values, and returns its retention watermark. Every shard then has that floor,
     /// and so cannot take a dropped outcome for one that never was.
-    pub(super) async fn store_progress(
-        &self,
-        synced: Option<(Box<Checkpoint>, u64)>,
-        retention_watermark: Slot,
-    ) -> Slot {
+    pub(super) async fn store_progress(&self, synced: Option<(Coverage, u64)>, retention_watermark: Slot) -> Slot {
         let create_input = |reply| RouterInput::AppendCheckpoint { synced, retention_watermark, reply };
         let retention_watermark = self.query_router(create_input).await;
         self.driver.sync_log().await;

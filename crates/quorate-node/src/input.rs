@@ -1,12 +1,13 @@
 //! The content of the shards' and the router's queues.
 
 use futures::channel::oneshot;
-use quorate_rules::{Epoch, EpochKnowledge};
+use quorate_membership::MembershipTracker;
+use quorate_recovery::RecoveryState;
+use quorate_rules::Epoch;
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_voting::{BuildId, BuildResult, Event};
 use quorate_wire::{
-    Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Membership, Message, Reply, StorePosition,
-    Ticket, UnfinishedIntent,
+    Backup, CatchUpReply, Coverage, Delivery, Landing, Membership, Message, Reply, Ticket, UnfinishedIntent,
 };
 
 use crate::stop::OperatorCommand;
@@ -94,6 +95,9 @@ impl<W> ShardInput<W> {
     }
 }
 
+/// It returns the reply to its task, which the router sends after the tracker's effects.
+pub type TrackerCall = Box<dyn FnOnce(&mut MembershipTracker, &RecoveryState) -> Box<dyn FnOnce()> + Send>;
+
 pub enum RouterInput<W> {
     Message {
         receivers: ExecutorSet,
@@ -118,44 +122,17 @@ pub enum RouterInput<W> {
         members: ExecutorSet,
         waited_us: u64,
     },
-    /// The reply is what the store will hold after its next sync.
-    CreateCheckpoint(oneshot::Sender<Checkpoint>),
     /// Appends the present progress, raised to these values. The reply is its retention watermark.
     AppendCheckpoint {
-        /// The checkpoint that a sync of the store has completed, and that sync's count of outcomes.
-        synced: Option<(Box<Checkpoint>, u64)>,
+        /// The coverage that a sync of the store has completed, and that sync's count of outcomes.
+        synced: Option<(Coverage, u64)>,
         retention_watermark: Slot,
         reply: oneshot::Sender<Slot>,
     },
-    /// The reply is the position of the first outcome to send, unless this executor is no source.
-    AcceptCatchUp(Box<CatchUpRequest>, oneshot::Sender<Option<StorePosition>>),
-    CopyPosition {
-        peer: ExecutorIndex,
-        position: StorePosition,
-        outcome_count: u64,
-    },
-    /// See [`MembershipTracker::inherit_damage`](quorate_membership::MembershipTracker::inherit_damage).
-    InheritDamage(Vec<u64>, oneshot::Sender<()>),
-    /// See [`MembershipTracker::resolve_damage`](quorate_membership::MembershipTracker::resolve_damage).
-    ResolveDamage {
-        resolved_hashes: Vec<u64>,
-        outcome_count: u64,
-        reply: oneshot::Sender<()>,
-    },
+    CallTracker(TrackerCall),
     Command(OperatorCommand, oneshot::Sender<()>),
     /// A record of this cluster in a final block.
     LandedRecord(Box<Epoch>),
-    /// What the source of a copy knows of the records.
-    MergeEpochs(Box<EpochKnowledge>),
-    /// See [`PersistentState::uncompared_start`](quorate_wire::PersistentState::uncompared_start).
-    UncomparedLandings(Box<Checkpoint>),
-    /// See [`MembershipTracker::handle_key_page`](quorate_membership::MembershipTracker::handle_key_page).
-    KeyPage {
-        peer: ExecutorIndex,
-        wait_us: u64,
-    },
-    CreateCatchUpReply(oneshot::Sender<CatchUpReply>),
-    CreateGapRequest(ExecutorIndex, oneshot::Sender<CatchUpRequest>),
     CatchUpResult(ExecutorIndex, Option<Box<CatchUpReply>>),
 }
 

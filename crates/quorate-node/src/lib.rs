@@ -7,13 +7,12 @@
 //! ```
 //!
 //! A driver gives each [`ShardWorker`] and the [`FrameRouter`] a queue, and calls them with its content. It also runs the
-//! tasks: checkpoints, repairs, both ends of a catch-up, the activation and the block scanner. They are `async` only so
+//! tasks: checkpoints, those of `quorate-recovery`, the activation and the block scanner. They are `async` only so
 //! that the simulator can suspend them; the process runs each to completion on a thread of its own.
 
 mod admission;
 mod block_scanner;
 mod builds;
-mod catch_up;
 mod checkpoint;
 mod client;
 mod default_pin;
@@ -21,21 +20,19 @@ mod documents;
 mod driver;
 mod epoch_records;
 mod input;
-mod logged_requests;
+mod recovery_host;
 mod retention;
 mod router;
 mod spending;
 mod stop;
 mod worker;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 pub use block_scanner::BlockEntry;
 pub use builds::BuildBatch;
-pub use catch_up::{CopyCounts, FallbackCoverage};
 pub use client::ClientCall;
 use crossbeam_utils::atomic::AtomicCell;
 pub use default_pin::{DefaultPinWait, NodeReading, PinDecision};
@@ -43,18 +40,15 @@ pub use driver::{Builder, Driver, PeerChannel};
 pub use epoch_records::RecordIdentity;
 use futures::channel::oneshot;
 pub use input::{RouterInput, ShardBatches, ShardInput};
-use parking_lot::{Mutex, RwLock};
-use quorate_recovery::Replay;
+use quorate_recovery::{RecoveryState, Replay};
 use quorate_rules::FeePayerLists;
 use quorate_spending::SpendingMeter;
-use quorate_types::{BlockTime, ExecutorIndex, IntentKey, MAX_PIN_AGE_SLOTS, Outcome, Slot};
-use quorate_wire::{Cluster, InheritedDamage, UnfinishedIntent, View};
+use quorate_types::{BlockTime, MAX_PIN_AGE_SLOTS, Slot};
+use quorate_wire::{Cluster, UnfinishedIntent, View};
 pub use router::{FrameRouter, Task};
 pub use worker::{ShardLoad, ShardWorker};
 
 use self::admission::QuorumPath;
-use self::catch_up::LandingDigests;
-use self::logged_requests::LoggedRequests;
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeSettings {
@@ -112,34 +106,18 @@ pub struct Node<D> {
     min_default_pin_slot: AtomicU64,
     /// See [`NodeState::retention_watermark`].
     client_watermark: AtomicU64,
-    /// No stored outcome from this sequence number on is a refusal.
-    refusal_end: AtomicU64,
     /// The monotonic time until which all shards defer their backup builds.
     deferring_until_us: AtomicU64,
     /// See [`Node::is_batching`].
     batching_until_us: AtomicU64,
-    /// The keys of the deferred look-ups that have met a damaged record.
-    blocked_lookups: Mutex<Vec<IntentKey>>,
-    /// Only the router writes it.
-    inherited_damage: RwLock<InheritedDamage>,
+    has_lost_history: bool,
     /// See [`PersistentState::is_complete`](quorate_wire::PersistentState::is_complete).
     is_disk_complete: AtomicBool,
-    has_lost_history: bool,
-    /// The peer that is sending every outcome, for which the copies from the other peers wait.
-    bulk_source: AtomicCell<Option<ExecutorIndex>>,
-    /// The log's outcomes at the start, which the repair takes. The store's records of them may be damaged.
-    logged_outcomes: Mutex<Vec<Outcome>>,
-    /// A copy from a peer holds this for reading while it changes local state. The activation sets it to false.
-    is_import_allowed: async_lock::RwLock<bool>,
-    /// It is empty after the recovery.
-    logged_requests: Mutex<LoggedRequests>,
-    landing_digests: Mutex<LandingDigests>,
-    /// See [`PersistentState::incomplete_sequences`](quorate_wire::PersistentState::incomplete_sequences).
-    incomplete_sequences: Mutex<Option<Range<u64>>>,
-    /// When the first and the last request of a recovery arrived, since the last timely sync for one.
-    unserved_request_times_us: Mutex<Option<(u64, u64)>>,
     /// A recovery that still waits after this slot stores the scanned landings without logging them.
     last_logged_slot: AtomicU64,
+    /// See [`Node::get_checkpoint`].
+    checkpoint: AtomicCell<BlockTime>,
+    recovery: RecoveryState,
     spending: SpendingMeter,
 }
 
@@ -174,19 +152,11 @@ impl<D: Driver> Node<D> {
             client_watermark: AtomicU64::new(0),
             deferring_until_us: AtomicU64::new(0),
             batching_until_us: AtomicU64::new(0),
-            refusal_end: AtomicU64::new(0),
-            blocked_lookups: Default::default(),
-            inherited_damage: RwLock::new(replay.progress.inherited_damage.clone()),
-            is_disk_complete: AtomicBool::new(replay.progress.is_complete),
             has_lost_history: replay.progress.copied_number.is_none(),
-            bulk_source: AtomicCell::new(None),
-            logged_outcomes: Mutex::new(replay.outcomes.clone()),
-            is_import_allowed: async_lock::RwLock::new(true),
-            logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished)),
-            landing_digests: Mutex::default(),
-            incomplete_sequences: Mutex::new(replay.progress.incomplete_sequences.clone()),
-            unserved_request_times_us: Mutex::default(),
+            is_disk_complete: AtomicBool::new(replay.progress.is_complete),
             last_logged_slot: AtomicU64::new(Slot::MAX),
+            checkpoint: AtomicCell::new(replay.progress.coverage.checkpoint),
+            recovery: RecoveryState::new(replay),
             spending,
         };
         node.restore_intents(&replay.unfinished);
@@ -271,11 +241,6 @@ impl<D: Driver> Node<D> {
     /// Gives every shard one input, whatever the length of its queue.
     pub fn broadcast_input(&self, mut create_input: impl FnMut() -> ShardInput<D::Waiter>) {
         (0..self.settings.shard_count).for_each(|index| self.driver.send_to_shard(index, &mut vec![create_input()]));
-    }
-
-    /// Reports that any outcome now in the store may be a refusal.
-    fn record_refusal(&self) {
-        self.refusal_end.fetch_max(self.driver.get_store_status().outcome_count, Ordering::Relaxed);
     }
 
     fn restore_intents(&self, intents: &[UnfinishedIntent]) {

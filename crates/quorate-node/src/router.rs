@@ -11,7 +11,7 @@ use quorate_membership::{
 use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_spending::SpendingReporter;
-use quorate_types::{Backoff, BlockTime, ExecutorIndex, ExecutorSet, Slot};
+use quorate_types::{Backoff, ExecutorIndex, ExecutorSet, Slot};
 use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Ticket};
 
 use crate::admission::PathMonitor;
@@ -79,7 +79,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let mut router = Self {
             channel,
             documents: DocumentGossip::new(cluster.get_own_index(), cluster.peers),
-            tracker: MembershipTracker::new(cluster, replay.progress, replay.initial_outcome_count, nonce),
+            tracker: MembershipTracker::new(cluster, replay.progress, nonce),
             shard_batches: node.create_shard_batches(),
             followed_slots: vec![0; node.settings.shard_count],
             unsynced_records: VecDeque::new(),
@@ -244,34 +244,20 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 self.handle_input(now_us, RouterInput::AwaitedMembers { members, waited_us: 0 });
                 self.reply_to_task(reply, members);
             }
-            RouterInput::Followed { shard_index, slot } => self.followed_slots[shard_index] = slot,
-            RouterInput::CreateCheckpoint(reply) => {
-                self.reply_to_task(reply, self.tracker.create_checkpoint(self.get_followed_slot()));
+            RouterInput::Followed { shard_index, slot } => {
+                self.followed_slots[shard_index] = slot;
+                self.node.recovery.blocks.lock().set_followed_slot(self.get_followed_slot());
             }
             RouterInput::AppendCheckpoint { synced, retention_watermark, reply } => {
-                if let Some((checkpoint, outcome_count)) = synced {
-                    self.tracker.set_checkpoint(*checkpoint);
-                    self.tracker.raise_outcome_count(outcome_count);
-                }
+                synced.into_iter().for_each(|(coverage, count)| self.tracker.raise_coverage(coverage, count));
                 self.tracker.raise_retention_watermark(retention_watermark);
                 let retention_watermark = self.append_checkpoint();
                 self.reply_to_task(reply, retention_watermark);
             }
-            RouterInput::AcceptCatchUp(request, reply) => {
-                let first_position = self.tracker.accept_catch_up(&request);
-                self.reply_to_task(reply, first_position);
-            }
-            RouterInput::CopyPosition { peer, position, outcome_count } => {
-                self.tracker.handle_copy_position(peer, position, outcome_count);
-            }
-            RouterInput::InheritDamage(hashes, reply) => {
-                self.tracker.inherit_damage(&mut self.node.inherited_damage.write(), &hashes);
-                self.reply_to_task(reply, ());
-            }
-            RouterInput::ResolveDamage { resolved_hashes, outcome_count, reply } => {
-                self.tracker.raise_outcome_count(outcome_count);
-                self.tracker.resolve_damage(&mut self.node.inherited_damage.write(), &resolved_hashes);
-                self.reply_to_task(reply, ());
+            RouterInput::CallTracker(call) => {
+                let send_reply = call(&mut self.tracker, &self.node.recovery);
+                self.apply_effects();
+                send_reply();
             }
             RouterInput::Command(command, reply) => {
                 match command {
@@ -284,19 +270,6 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::LandedRecord(epoch) => {
                 self.tracker.handle_landed_record(*epoch);
                 self.apply_effects();
-            }
-            RouterInput::MergeEpochs(epochs) => {
-                self.tracker.merge_epochs(&epochs);
-                self.apply_effects();
-            }
-            RouterInput::UncomparedLandings(start) => self.tracker.set_uncompared_start(*start),
-            RouterInput::KeyPage { peer, wait_us } => self.tracker.handle_key_page(now_us, peer, wait_us),
-            RouterInput::CreateCatchUpReply(reply) => {
-                self.reply_to_task(reply, self.tracker.create_catch_up_reply());
-            }
-            RouterInput::CreateGapRequest(peer, reply) => {
-                let request = self.tracker.create_gap_request(peer);
-                self.reply_to_task(reply, request);
             }
             RouterInput::CatchUpResult(peer, reply) => {
                 self.tracker.handle_catch_up_result(now_us, peer, reply.map(|reply| *reply));
@@ -327,7 +300,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
 
     /// Appends the present progress, with the retention watermark raised as far as the settings permit. Returns the floor.
     fn append_checkpoint(&mut self) -> Slot {
-        self.raise_retention_watermark(self.tracker.get_persistent_state().followed_slot);
+        let followed_slot = self.tracker.get_persistent_state().coverage.followed.slot;
+        self.raise_retention_watermark(if self.node.is_ready() { followed_slot } else { 0 });
         self.tracker.append_persistent_state();
         self.tracker.get_persistent_state().retention_watermark
     }
@@ -362,17 +336,12 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             backlog_us: node.get_max_build_delay_us() + disk_backlog_us,
             disk_backlog_us,
             ledger_backlog_us: driver.get_ledger_delay().get_backlog_us(),
-            stored_count: store.outcome_count,
             outcome_count: store.synced_count,
-            highest_outcome_slot: store.highest_slot,
-            refusal_end: node.refusal_end.load(Ordering::Relaxed),
         };
         self.advanced_us = driver.get_monotonic_us();
-        self.tracker.set_incomplete_sequences(node.incomplete_sequences.lock().clone());
         self.tracker.advance_state(self.advanced_us, &local);
         node.is_disk_complete.store(self.tracker.get_persistent_state().is_complete, Ordering::Relaxed);
         node.last_logged_slot.store(self.tracker.get_last_logged_slot(), Ordering::Relaxed);
-        node.bulk_source.store(self.tracker.get_bulk_source());
         if node.get_view() != self.tracker.get_view() {
             node.view.store(Arc::new(self.tracker.get_view()));
         }
@@ -388,15 +357,16 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             self.tasks.push_back(Task::ReportWait(wait));
         }
         if local.is_activated && !self.is_superseded {
-            self.send_spending_report(local.followed_slot);
+            self.send_spending_report();
         }
     }
 
-    fn send_spending_report(&mut self, followed_slot: Slot) {
+    fn send_spending_report(&mut self) {
         let (node, now_us) = (&self.node, self.advanced_us);
         let receivers = node.cluster.peers - self.tracker.get_view().inactive;
+        let verified = node.recovery.blocks.lock().get_verified_block();
         let mut accounts = node.spending.lock_accounts();
-        accounts.set_verified_block(followed_slot, node.get_cluster_time_us() / 1_000_000);
+        accounts.set_verified_block(verified.slot, verified.time_ms / 1000);
         let report = self.spending_reporter.poll_report(&mut accounts, now_us, receivers);
         drop(accounts);
         if let Some(report) = report {
@@ -431,6 +401,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             pin_slot: self.tracker.choose_pin_slot(),
             newest_slot: peer_slots.fold(own_slot, Slot::max),
             retention_watermark: self.publish_client_watermark(),
+            checkpoint: self.node.get_checkpoint(),
             is_ready: self.node.is_ready(),
             has_cluster_time: view.has_cluster_time,
             has_quorum,
@@ -447,7 +418,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             (self.tracker.get_persistent_state(), self.node.cluster.settings.lifetime_slots);
         let slot = self.node.settings.compute_client_watermark(
             progress.retention_watermark,
-            progress.followed_slot,
+            progress.coverage.followed.slot.max(self.get_followed_slot()),
             lifetime_slots,
         );
         self.node.client_watermark.fetch_max(slot, Ordering::Release).max(slot)
@@ -480,13 +451,10 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 Effect::FetchState { peer, request } => {
                     self.tasks.push_back(Task::FetchState { peer, request });
                 }
-                Effect::StartBlockScan { followed_slot } => {
-                    let uncompared_start = self.tracker.get_persistent_state().uncompared_start;
-                    let range_start = uncompared_start.unwrap_or(self.tracker.create_checkpoint(followed_slot));
-                    self.tracker.set_uncompared_start(range_start);
-                    self.node.landing_digests.lock().start_scan(followed_slot, range_start);
-                    self.node.broadcast_input(|| ShardInput::Block(BlockTime { slot: followed_slot, time_ms: 0 }));
-                    self.tasks.push_back(Task::ScanBlocks { followed_slot });
+                Effect::StartBlockScan { followed } => {
+                    self.node.recovery.blocks.lock().restart_scan(followed);
+                    self.node.broadcast_input(|| ShardInput::Block(followed));
+                    self.tasks.push_back(Task::ScanBlocks { followed_slot: followed.slot });
                 }
                 Effect::Activate => {
                     // A log that was rolled back has a lower floor than the store has applied. The floor never

@@ -1,7 +1,7 @@
 //! Connects the accounts of the caps to the log, to the recovery's copies and to the outcome store.
 
 use quorate_spending::{SpendingMeter, UnsummedLandings};
-use quorate_types::{ExecutorIndex, Slot};
+use quorate_types::{ExecutorIndex, OutcomeFilter, Slot};
 use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingRecord};
 
 use crate::{Driver, Node};
@@ -89,7 +89,10 @@ impl<D: Driver> Node<D> {
         }
         let end_sequence = self.driver.get_store_status().outcome_count;
         while *sequence < end_sequence && landings.unknown.len() <= MAX_UNKNOWN_COUNT {
-            let page = self.driver.scan_outcomes(*sequence, CatchUpFrame::MAX_ITEM_COUNT).await;
+            let page = self
+                .driver
+                .search_outcomes(*sequence..end_sequence, CatchUpFrame::MAX_ITEM_COUNT, &OutcomeFilter::default())
+                .await;
             let Ok((outcomes, next_sequence)) = page else { return false };
             outcomes
                 .iter()

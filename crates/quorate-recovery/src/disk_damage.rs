@@ -25,21 +25,11 @@ pub fn assess_disk_damage(
     if is_store_whole && gap_index.is_none() {
         return None;
     }
-    // A reset after the gap means that the disk has since lost what the earlier progress claims.
-    let before_gap = gap_index
-        .map(|index| records.split_at(index))
-        .and_then(|(before, after)| find_newest_state(before).filter(|_| !after.iter().any(is_state_reset)));
-    // The lost records may be outcomes, on which the later positions rely, or votes, as on a stale disk. A checkpoint
-    // relies on the store alone.
-    let checkpoint = newest.filter(|newest| newest.is_complete).and_then(|newest| newest.checkpoint);
-    let positions = before_gap
-        .map(|progress| (progress.followed_slot, progress.copy_positions))
-        .or(checkpoint.map(|checkpoint| (checkpoint.followed_slot, checkpoint.copy_positions)));
-    let (damage, progress) = match (newest, positions) {
-        (Some(newest), Some((followed_slot, copy_positions))) if is_store_whole => (
-            DiskDamage::LogGap,
-            PersistentState { followed_slot, copy_positions, copied_number: None, ..newest.clone() },
-        ),
+    // The lost records may be votes or closes, as on a stale disk. The coverage relies on the store alone.
+    let (damage, progress) = match newest {
+        Some(newest) if is_store_whole && newest.is_complete => {
+            (DiskDamage::LogGap, PersistentState { copied_number: None, ..newest.clone() })
+        }
         _ => (DiskDamage::UnknownLoss, PersistentState::default()),
     };
     records.retain(|record| !matches!(record, LogRecord::PersistentState(_)));
@@ -54,34 +44,29 @@ fn find_newest_state(records: &[LogRecord]) -> Option<&PersistentState> {
         .find_map(|record| if let LogRecord::PersistentState(progress) = record { Some(&**progress) } else { None })
 }
 
-/// The gap may hide the reset itself, but the progress stays incomplete until the next recovery ends.
-fn is_state_reset(record: &LogRecord) -> bool {
-    matches!(record, LogRecord::PersistentState(progress) if !progress.is_complete)
-}
-
 #[cfg(test)]
 mod tests {
-    use quorate_wire::Checkpoint;
+    use quorate_types::BlockTime;
+    use quorate_wire::Coverage;
 
     use super::*;
 
-    #[test]
-    fn gap_before_every_progress_record_falls_back_to_the_checkpoint() {
-        let checkpoint = Some(Checkpoint { followed_slot: 290, scanned_slot: 290, ..Checkpoint::default() });
-        let progress =
-            PersistentState { followed_slot: 300, outcome_count: 5, checkpoint, ..PersistentState::from_init() };
-        let log = vec![LogRecord::PersistentState(Box::new(progress.clone()))];
-        assert_eq!(assess_disk_damage(&mut log.clone(), Some(0), Some(4)), Some(DiskDamage::UnknownLoss));
-        let mut log = log;
-        assert_eq!(assess_disk_damage(&mut log, Some(0), Some(5)), Some(DiskDamage::LogGap));
-        let expected = PersistentState { followed_slot: 290, copied_number: None, ..progress };
-        assert_eq!(find_newest_state(&log), Some(&expected));
+    fn create_state() -> PersistentState {
+        let coverage = Coverage::from_block(BlockTime { slot: 300, time_ms: 1 });
+        PersistentState { coverage, outcome_count: 5, ..PersistentState::from_init() }
     }
 
     #[test]
-    fn gap_in_the_log_does_not_restore_the_progress_from_before_a_loss() {
-        let progress = PersistentState { followed_slot: 300, outcome_count: 5, ..PersistentState::from_init() };
-        let mut log = vec![LogRecord::PersistentState(Box::new(progress))];
+    fn gap_keeps_the_coverage_of_a_whole_store() {
+        let mut log = vec![LogRecord::PersistentState(Box::new(create_state()))];
+        assert_eq!(assess_disk_damage(&mut log.clone(), Some(0), Some(4)), Some(DiskDamage::UnknownLoss));
+        assert_eq!(assess_disk_damage(&mut log, Some(0), Some(5)), Some(DiskDamage::LogGap));
+        assert_eq!(find_newest_state(&log), Some(&PersistentState { copied_number: None, ..create_state() }));
+    }
+
+    #[test]
+    fn gap_in_the_log_does_not_restore_the_state_from_before_a_loss() {
+        let mut log = vec![LogRecord::PersistentState(Box::new(create_state()))];
         let mut appended = log.clone();
         assert_eq!(assess_disk_damage(&mut appended, None, Some(0)), Some(DiskDamage::UnknownLoss));
         log.extend(appended);
@@ -90,10 +75,9 @@ mod tests {
     }
 
     #[test]
-    fn gap_that_hides_a_reset_does_not_restore_the_progress_from_before_it() {
-        let before = PersistentState { followed_slot: 300, outcome_count: 5, ..PersistentState::from_init() };
+    fn gap_that_hides_a_reset_does_not_restore_the_state_from_before_it() {
         let after = PersistentState { retention_watermark: 1, ..PersistentState::default() };
-        let mut log = Vec::from([before, after].map(|progress| LogRecord::PersistentState(Box::new(progress))));
+        let mut log = Vec::from([create_state(), after].map(|state| LogRecord::PersistentState(Box::new(state))));
         assert_eq!(assess_disk_damage(&mut log, Some(1), Some(0)), Some(DiskDamage::UnknownLoss));
         assert_eq!(find_newest_state(&log), Some(&PersistentState::default()));
     }

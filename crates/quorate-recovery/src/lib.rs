@@ -1,9 +1,33 @@
-//! How an executor regains its state: from its own log, and from its peers.
+//! How an executor regains and completes its state: from its own log, and from its peers.
+//!
+//! Outcomes move between executors through one state transfer. A start or a join, the comparison of each block, the skip of
+//! missing blocks, the repair of damaged records and the audit of provisional landings are its callers. They are `async` only
+//! so that the simulator can suspend them.
 
+mod audit;
+mod block_progress;
+mod claims;
 mod disk_damage;
+mod gaps;
+mod host;
+mod logged_requests;
+mod repair;
 mod replay;
+mod state;
+mod state_copy;
 mod stream;
+mod transfer;
+mod verification;
 
+pub use audit::run_audits;
+pub use block_progress::{BlockProgress, LandingDigest};
 pub use disk_damage::{DiskDamage, assess_disk_damage};
+pub use gaps::{FallbackCoverage, skip_blocks};
+pub use host::{Host, MembershipLink, ShardLink};
+pub use repair::{read_repaired_outcome, run_repairs};
 pub use replay::{Replay, replay_log};
+pub use state::RecoveryState;
+pub use state_copy::copy_state;
 pub use stream::CatchUpStream;
+pub use transfer::{TransferCounts, merge_outcomes, serve_transfers};
+pub use verification::run_comparisons;

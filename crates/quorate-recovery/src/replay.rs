@@ -7,16 +7,14 @@ use quorate_wire::{LogRecord, PersistentState, SpendingRecord, UnfinishedIntent}
 
 pub struct Replay {
     pub progress: PersistentState,
-    /// The length of the outcome store before `outcomes` are added.
-    pub initial_outcome_count: u64,
     /// The driver adds these to the store before it creates the node.
     pub outcomes: Vec<Outcome>,
     pub unfinished: Vec<UnfinishedIntent>,
     pub spending: Vec<SpendingRecord>,
 }
 
-/// Replays `records` over a store of `outcome_count` outcomes. `is_formatted` says whether `init` created the directory.
-pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u64) -> Replay {
+/// Replays `records`. `is_formatted` says whether `init` created the directory.
+pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool) -> Replay {
     let mut progress = if is_formatted { PersistentState::from_init() } else { PersistentState::default() };
     let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::new());
     let mut spending = Vec::new();
@@ -49,5 +47,5 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
         }
     }
     let unfinished = unfinished.into_values().collect();
-    Replay { progress, initial_outcome_count: outcome_count, outcomes, unfinished, spending }
+    Replay { progress, outcomes, unfinished, spending }
 }

@@ -117,8 +117,10 @@ impl Accounts {
         records
     }
 
-    /// Ends the recovery, whose reservations the shards have restored.
-    pub fn activate(&mut self) {
+    /// Ends the recovery, whose reservations the shards have restored. One beside only two peers has followed the blocks past the
+    /// expiry of its lost reservations, through `followed_slot`.
+    pub fn activate(&mut self, followed_slot: Slot) {
+        self.start_check.lost_slot = self.start_check.lost_slot.max(followed_slot);
         self.start_check.is_active = true;
     }
 
@@ -128,7 +130,7 @@ impl Accounts {
             (self.verified_slot, self.verified_time_s) = (slot, time_s);
         }
         let check = &mut self.start_check;
-        if check.is_active && check.lost_time_s.is_none() && slot >= check.lost_slot {
+        if check.is_active && check.lost_time_s.is_none() && slot >= check.lost_slot.max(1) {
             (check.lost_slot, check.lost_time_s) = (slot, Some(time_s));
         }
     }

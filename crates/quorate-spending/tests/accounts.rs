@@ -46,7 +46,7 @@ impl Executor {
             let copy = SpendingMeter::new(peer, 5).lock_accounts().create_copy();
             meter.lock_accounts().import_copy(peer, false, copy);
         }
-        meter.lock_accounts().activate();
+        meter.lock_accounts().activate(0);
         let executor = Self { index, meter, reporter, incarnations: Incarnations::default(), now_us: 0 };
         executor.set_maximum(maximum);
         executor

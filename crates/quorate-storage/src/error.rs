@@ -21,8 +21,6 @@ pub enum StorageError {
          actual_version={actual}"
     )]
     EarlierVersion { path: PathBuf, expected: u32, actual: u32 },
-    #[error("value exceeds the space of its file: path={path}, value_bytes={value_bytes}, limit_bytes={limit_bytes}")]
-    ValueTooLarge { path: PathBuf, value_bytes: usize, limit_bytes: usize },
     #[error("data directory is locked by another process: path={path}")]
     Locked { path: PathBuf },
     #[error("another process has overwritten or replaced the data directory while it was in use: path={path}")]

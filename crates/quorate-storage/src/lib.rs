@@ -15,10 +15,7 @@ pub use alarms::AlarmRecord;
 pub use directory::{DataDirectory, DirectoryState};
 pub use error::{DecodeError, StorageError};
 pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, SalvagedLog, Ticket, salvage_log};
-pub use state_file::{
-    IDLE_BALANCES_FILE, MAX_PENDING_LANDING_COUNT, OWN_PRICES_FILE, PENDING_LANDINGS_FILE, SKIPPED_BLOCKS_FILE,
-    StateFile,
-};
+pub use state_file::{IDLE_BALANCES_FILE, OWN_PRICES_FILE, SKIPPED_BLOCKS_FILE, StateFile};
 pub use store::page::compute_index_hash;
 pub use store::{
     DISK_BYTES_PER_OUTCOME, OutcomeStore, Probe, ScanPage, StoreFingerprint, StoreOptions, StoreStatistics,

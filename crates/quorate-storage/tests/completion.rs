@@ -17,6 +17,7 @@ fn insert_bare_outcomes(store: &OutcomeStore, indexes: std::ops::Range<u64>) {
             action_hash: None,
             voters: ExecutorSet::EMPTY,
             is_slot_bound: false,
+            is_provisional: true,
             details,
             ..outcome
         };

@@ -1,16 +1,9 @@
 //! The data directory's lock, identity and state.
 
-use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use quorate_storage::format::ControlRecord;
-use quorate_storage::{
-    AlarmRecord, DataDirectory, DirectoryState, MAX_PENDING_LANDING_COUNT, OWN_PRICES_FILE, PENDING_LANDINGS_FILE,
-    StorageError,
-};
-use quorate_types::IntentKey;
+use quorate_storage::{AlarmRecord, DataDirectory, DirectoryState, OWN_PRICES_FILE, StorageError};
 
 const CLUSTER_ID: [u8; 16] = *b"0123456789abcdef";
 
@@ -100,8 +93,6 @@ fn state_file_keeps_its_value_and_a_damaged_one_has_the_default() {
             assert_eq!(OWN_PRICES_FILE.read(&directory).unwrap(), [0; 0], "damaged={damaged:?}");
         }
     }
-    let error = PENDING_LANDINGS_FILE.write(&directory, &create_landings(2 * MAX_PENDING_LANDING_COUNT)).unwrap_err();
-    assert!(matches!(error, StorageError::ValueTooLarge { .. }), "error={error}");
 }
 
 #[test]
@@ -116,50 +107,5 @@ fn alarms_are_stored_without_a_new_file() {
         let record = AlarmRecord { count, ..AlarmRecord::EMPTY };
         record.write(&directory).unwrap();
         assert_eq!(AlarmRecord::read(&directory).unwrap(), record);
-    }
-}
-
-fn create_landings(count: usize) -> Vec<(IntentKey, u64)> {
-    (0..count as u64).map(|slot| (IntentKey([count as u8; 16]), u64::MAX - slot)).collect()
-}
-
-/// Returns the inode, the length and the allocated blocks of each entry of `path`.
-fn list_allocations(path: &Path) -> BTreeSet<[u64; 3]> {
-    let entries = fs::read_dir(path).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
-    entries.map(|metadata| [metadata.ino(), metadata.len(), metadata.blocks()]).collect()
-}
-
-#[test]
-fn landings_that_await_a_verdict_are_stored_without_a_new_file_or_block() {
-    let root = tempfile::tempdir().unwrap();
-    let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
-    PENDING_LANDINGS_FILE.reserve_space(&directory).unwrap();
-    assert_eq!(PENDING_LANDINGS_FILE.read(&directory).unwrap(), []);
-    let allocations = list_allocations(root.path());
-    for count in [1, MAX_PENDING_LANDING_COUNT, 0, 2] {
-        PENDING_LANDINGS_FILE.write(&directory, &create_landings(count)).unwrap();
-        assert_eq!(list_allocations(root.path()), allocations, "count={count}");
-        PENDING_LANDINGS_FILE.reserve_space(&directory).unwrap();
-        assert!(PENDING_LANDINGS_FILE.read(&directory).unwrap() == create_landings(count), "count={count}");
-    }
-}
-
-#[test]
-fn landings_that_await_a_verdict_survive_a_torn_copy() {
-    let root = tempfile::tempdir().unwrap();
-    let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
-    for (copy_index, offset) in [(0, 3), (1, 3), (0, 30), (1, 30)] {
-        let landings = create_landings(copy_index + offset);
-        PENDING_LANDINGS_FILE.write(&directory, &landings).unwrap();
-        let path = root.path().join("pending-landings");
-        let mut bytes = fs::read(&path).unwrap();
-        let copy_bytes = bytes.len() / 2;
-        bytes[copy_index * copy_bytes + offset] ^= 0x80;
-        fs::write(path, bytes).unwrap();
-        assert_eq!(
-            PENDING_LANDINGS_FILE.read(&directory).unwrap(),
-            landings,
-            "copy_index={copy_index}, offset={offset}"
-        );
     }
 }

@@ -54,8 +54,8 @@ fn headers_match_their_golden_vectors() {
         "010000000000000002000000000000000300000000000000040000000500000000000000e0a01857",
         "5152533307000000fc531f62",
         "ffd77a2f8cf5251d723b093474b9286dc865e0247eb1fc2fae9e8836b69d46780a93aef0dd54aaf7f19469e01eaab75d4919be6f8374\
-         675b6f045c071de87a7d6e9c8af8cfc74daeb00af10a774ec8ff02000000000001505c18a30100000700000000000000000000000000\
-         0000000000008000000022001a6463d4a00e8ead0101010200000000000000019999e0dd0e0f0b7072656c6f616465642d3102c3a900",
+         675b6f045c071de87a7d6e9c8af8cfc74daeb00af10a774ec8ff01000000000001505c18a30100000700000000000000000000000000\
+         0000000000008000000022001a6463d40646f6d30101010200000000000000019999e0dd0e0f0b7072656c6f616465642d3102c3a900",
     ];
     assert_eq!(actual, expected);
 }
@@ -73,7 +73,7 @@ fn files_match_their_golden_checksums() {
         ["identity", "log/000000000001.segment", "outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"];
     let actual =
         names.map(|name| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&fs::read(root.path().join(name)).unwrap())));
-    let expected = ["a2b7f855717ad27f", "fb0262cedce274e9", "9425476061aea363", "2686c489ba9a21a2"];
+    let expected = ["a2b7f855717ad27f", "fb0262cedce274e9", "82673544c8bb4c99", "abc0dd19acacdd5f"];
     assert_eq!(actual, expected);
 }
 
@@ -95,7 +95,7 @@ fn check_codec<T: PartialEq + std::fmt::Debug>(
 fn values_round_trip_and_damage_is_rejected() {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
     for _ in 0..2000 {
-        let [address, a, b, c, d, e, f, g]: [u64; 8] = random.random();
+        let [address, a, b, c, d, e, f]: [u64; 7] = random.random();
         let control = ControlRecord { magic: *b"TEST", version: a as u32, update_count: b, values: [c, d] };
         check_codec(random, &control.encode(), control, |bytes| ControlRecord::decode(bytes, *b"TEST").ok());
         let frame = FrameHeader {
@@ -117,7 +117,6 @@ fn values_round_trip_and_damage_is_rejected() {
             home_page_count: d,
             page_count: e,
             filter_block_count: f,
-            highest_slot: g,
             filter_checksum: address as u32,
         };
         check_codec(random, &run.encode(), run, |bytes| RunHeader::decode(bytes).ok());

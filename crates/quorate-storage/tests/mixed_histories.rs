@@ -194,7 +194,9 @@ fn record_that_a_sparse_segment_without_its_header_lacks_is_quarantined() {
 #[test]
 fn outcomes_that_become_slot_bound_and_expire_keep_a_fingerprint_valid() {
     let root = tempfile::tempdir().unwrap();
-    let fingerprint = create_history(root.path(), COUNT as usize, false);
+    let provisional =
+        Vec::from_iter((0..=COUNT).map(|index| Outcome { is_provisional: true, ..create_outcome(index) }));
+    let fingerprint = create_store(root.path(), &provisional);
     let store = open_store(root.path()).unwrap();
     let copies = Vec::from_iter((0..1024).map(|index| Outcome { is_slot_bound: true, ..create_outcome(index) }));
     assert!(store.complete_outcomes(&copies).unwrap());

@@ -25,7 +25,7 @@ fn outcomes_survive_indexing_merges_and_restarts() {
     // The restarts fall in an empty store, within a segment, and at a segment's end.
     for end_count in [0, 100, 256, 257, 5120, 10_000] {
         let store = open_store(root.path()).unwrap();
-        assert_eq!((check_prefix(&store), store.get_synced_count(), store.get_highest_slot()), (count, count, count));
+        assert_eq!((check_prefix(&store), store.get_synced_count()), (count, count));
         insert_outcomes(&store, count..end_count);
         assert_eq!(check_prefix(&store), end_count);
         assert_eq!(store.sync().unwrap(), end_count);
@@ -220,22 +220,24 @@ fn search_by_slots_partitions_or_token_equals_a_full_scan() {
     let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
     let mut outcomes = Vec::from_iter((3_000..9_000).chain(0..3_000).chain(9_000..9_700).map(create_outcome));
     outcomes.iter_mut().step_by(7).for_each(|outcome| outcome.details.token = None);
+    [7, 9_660].into_iter().for_each(|index| outcomes[index].is_provisional = true);
     store.import(&outcomes).unwrap();
     store.sync().unwrap();
     let token = Some(TokenId::from_name("odd"));
-    let slot_ranges = [0..=0, 1..=1, 2_990..=3_010, 8_999..=u64::MAX, 9_600..=9_600, 9_701..=u64::MAX];
+    let slot_ranges = [9_700..=9_700, 0..=0, 2_990..=3_010, 8_998..=u64::MAX, 9_600..=9_600, 9_701..=u64::MAX];
     let filters = slot_ranges.into_iter().map(OutcomeFilter::from_slots).chain([
         OutcomeFilter { partitions: 512..1024, ..OutcomeFilter::default() },
         OutcomeFilter { token, ..OutcomeFilter::default() },
+        OutcomeFilter { needs_provisional: true, ..OutcomeFilter::default() },
     ]);
     let mut counts = Vec::new();
     for filter in filters {
         let matches = outcomes.iter().filter(|outcome| filter.matches_outcome(outcome));
-        let expected = Vec::from_iter(matches.map(|outcome| outcome.slot - 1));
+        let expected = Vec::from_iter(matches.map(|outcome| outcome.slot));
         assert_eq!(search_all(&store, 100, &filter).0, expected, "filter={filter:?}");
         counts.push(expected.len());
     }
-    assert_eq!((&counts[..6], counts[6] / 200, counts[7]), (&[0, 1, 21, 702, 1, 0][..], 6, 4157));
+    assert_eq!((&counts[..6], counts[6] / 200, &counts[7..]), (&[0, 1, 21, 702, 1, 0][..], 6, &[4157, 2][..]));
 }
 
 #[test]

@@ -15,8 +15,12 @@ const COUNT: u64 = 1100;
 
 /// Creates a closed store of `COUNT` outcomes, and returns its segment paths and its run paths.
 fn create_store(root: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) {
+    create_store_with(root, create_outcome)
+}
+
+fn create_store_with(root: &Path, create: impl Fn(u64) -> Outcome) -> (Vec<PathBuf>, Vec<PathBuf>) {
     let store = open_store(root).unwrap();
-    insert_outcomes(&store, 0..COUNT);
+    (0..COUNT).for_each(|index| assert_eq!(store.insert(&create(index)).unwrap(), index));
     wait_until(|| store.get_statistics().index_entry_count == 1024 && store.get_statistics().run_count == 1);
     drop(store);
     ["segment", "index"].map(|extension| list_files(&root.join("outcomes"), extension)).into()
@@ -226,7 +230,8 @@ fn sparse_segment_with_an_unknown_record_is_a_loss_and_keeps_the_others() {
 fn rewrite_of_a_segment_keeps_a_damaged_record_whose_index_page_is_damaged_too() {
     for is_retention in [false, true] {
         let root = tempfile::tempdir().unwrap();
-        let (segment_paths, run_paths) = create_store(root.path());
+        let (segment_paths, run_paths) =
+            create_store_with(root.path(), |index| Outcome { is_provisional: true, ..create_outcome(index) });
         let create = |index| Outcome { is_slot_bound: index != 9, ..create_outcome(index) };
         let copies = Vec::from_iter((0..9).chain(10..SEGMENT_CAPACITY).map(create));
         let store = open_store(root.path()).unwrap();

@@ -16,8 +16,7 @@ pub enum OutcomeStatus {
     Refused { reason: RefusalReason },
 }
 
-/// The final state of an intent. A block does not name the request of a landing, so the request's fields are empty until
-/// [`Outcome::merge`] supplies them.
+/// The final state of an intent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outcome {
     pub key: IntentKey,
@@ -28,6 +27,9 @@ pub struct Outcome {
     pub action_hash: Option<ActionHash>,
     pub voters: ExecutorSet,
     pub is_slot_bound: bool,
+    /// The outcome is a landing whose token, metadata and charge are not final. A block does not name the request, so they
+    /// are empty, or from a request with these bytes that no known certificate names. Clients get null for them.
+    pub is_provisional: bool,
     /// The outcome is from an earlier release. Its empty fields stay empty, and its `action_hash` may have another
     /// definition, so a differing one proves no conflict.
     pub is_migrated: bool,
@@ -51,8 +53,9 @@ pub struct OutcomeDetails {
 }
 
 impl Outcome {
+    /// Returns a [provisional](Outcome::is_provisional) landing.
     pub fn from_landing(key: IntentKey, signature: Signature, block: BlockTime) -> Self {
-        Self::new(key, OutcomeStatus::Submitted { signature }, block)
+        Self { is_provisional: true, ..Self::new(key, OutcomeStatus::Submitted { signature }, block) }
     }
 
     pub fn from_refusal(key: IntentKey, reason: RefusalReason, block: BlockTime) -> Self {
@@ -68,6 +71,7 @@ impl Outcome {
             action_hash: None,
             voters: ExecutorSet::EMPTY,
             is_slot_bound: false,
+            is_provisional: false,
             is_migrated: false,
             details: OutcomeDetails { time_ms: NonZeroU64::new(time_ms), ..OutcomeDetails::default() },
         }
@@ -89,13 +93,9 @@ impl Outcome {
         self.get_signature() == other.get_signature()
     }
 
-    /// Returns whether this is a landing whose request is unknown here, and may be known to a peer.
-    pub fn lacks_request(&self) -> bool {
-        self.get_signature().is_some() && self.action_hash.is_none() && !self.is_migrated
-    }
-
-    /// Fills the empty fields from another replica of this outcome, and returns whether any has changed. A replica that
-    /// does not [agree](Outcome::agrees_with) changes nothing. The key, the status, the slot and the time always stay.
+    /// Fills the empty fields from another replica of this outcome, and returns whether any has changed. A final replica
+    /// replaces the request of a provisional one. A replica that does not [agree](Outcome::agrees_with) changes nothing. The
+    /// key, the status, the slot and the time always stay, and so does the request of a final outcome.
     pub fn merge(&mut self, other: &Self) -> bool {
         fn fill_field<T: Clone + Default + PartialEq>(field: &mut T, value: &T) -> bool {
             let is_changed = *field == T::default() && *value != T::default();
@@ -104,24 +104,44 @@ impl Outcome {
             }
             is_changed
         }
+        if self.status != other.status {
+            return false;
+        }
         let (details, other_details) = (&mut self.details, &other.details);
-        self.status == other.status
+        let becomes_final = self.is_provisional && !other.is_provisional;
+        if becomes_final {
+            (details.token, details.metadata, details.charge) = Default::default();
+        }
+        let has_new_request = self.is_provisional
             && fill_field(&mut self.pinned_slot, &other.pinned_slot)
                 | fill_field(&mut self.action_hash, &other.action_hash)
-                | fill_field(&mut self.voters, &other.voters)
                 | fill_field(&mut self.is_slot_bound, &other.is_slot_bound)
                 | fill_field(&mut details.token, &other_details.token)
                 | fill_field(&mut details.metadata, &other_details.metadata)
-                | fill_field(&mut details.charge, &other_details.charge)
-                | fill_field(&mut details.fee_payer, &other_details.fee_payer)
-                | fill_field(&mut details.execution.error, &other_details.execution.error)
-                | fill_field(&mut details.execution.fee_lamports, &other_details.execution.fee_lamports)
-                | fill_field(&mut details.execution.solana_slot, &other_details.execution.solana_slot)
+                | fill_field(&mut details.charge, &other_details.charge);
+        self.is_provisional &= other.is_provisional;
+        (becomes_final || has_new_request)
+            | fill_field(&mut self.voters, &other.voters)
+            | fill_field(&mut details.fee_payer, &other_details.fee_payer)
+            | fill_field(&mut details.execution.error, &other_details.execution.error)
+            | fill_field(&mut details.execution.fee_lamports, &other_details.execution.fee_lamports)
+            | fill_field(&mut details.execution.solana_slot, &other_details.execution.solana_slot)
+    }
+
+    /// Returns the token, unless the outcome is provisional.
+    pub fn get_final_token(&self) -> Option<TokenId> {
+        self.details.token.filter(|_| !self.is_provisional)
+    }
+
+    /// Returns the lowest retention watermark at which a store may drop the outcome. Every outcome from the watermark's slot
+    /// on is kept, so that an export can tell which periods are complete.
+    pub fn find_dropping_watermark(&self) -> Option<Slot> {
+        self.is_slot_bound.then(|| self.slot.max(self.pinned_slot.unwrap_or(0)) + 1)
     }
 
     /// Returns whether a store keeps the outcome if it may drop those of slot-bound ids below `retention_watermark`.
     pub fn is_retained(&self, retention_watermark: Slot) -> bool {
-        !self.is_slot_bound || self.pinned_slot.is_none_or(|slot| slot >= retention_watermark)
+        self.find_dropping_watermark().is_none_or(|slot| slot > retention_watermark)
     }
 }
 
@@ -170,7 +190,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn merge_fills_only_the_empty_fields_of_an_agreeing_outcome() {
+    fn merge_changes_only_the_request_of_an_agreeing_provisional_outcome() {
         let create_landing =
             |byte| Outcome::from_landing(IntentKey([1; 16]), Signature([byte; 64]), BlockTime { slot: 7, time_ms: 9 });
         let mut complete = Outcome { pinned_slot: Some(6), action_hash: Some(ActionHash(5)), ..create_landing(2) };
@@ -178,11 +198,17 @@ mod tests {
         complete.details.metadata = RequestMetadata::new("id", Some("label"), None);
         complete.details.charge = Some(Charge::default());
 
+        complete.is_provisional = false;
+
         let mut other_landing = create_landing(3);
         assert!(!other_landing.merge(&complete) && other_landing == create_landing(3));
+        let mut tentative = create_landing(2);
+        tentative.details.token = Some(TokenId::from_name("other"));
         let mut outcome = create_landing(2);
-        assert!(outcome.lacks_request() && outcome.merge(&complete) && outcome == complete);
-        let differing = Outcome { slot: 8, pinned_slot: Some(1), ..create_landing(2) };
-        assert!(!outcome.lacks_request() && !outcome.merge(&differing) && outcome == complete);
+        assert!(outcome.merge(&tentative) && outcome == tentative && outcome.get_final_token().is_none());
+        assert!(outcome.merge(&complete) && outcome == complete);
+        assert!(!outcome.merge(&Outcome { slot: 8, pinned_slot: Some(1), ..tentative.clone() }) && outcome == complete);
+        let mut unattributed = Outcome { is_provisional: false, ..create_landing(2) };
+        assert!(!unattributed.merge(&tentative) && tentative.merge(&unattributed) && tentative == unattributed);
     }
 }

@@ -17,6 +17,8 @@ pub struct OutcomeFilter {
     /// Exclusive.
     pub until_ms: Option<u64>,
     pub token: Option<TokenId>,
+    /// Only [provisional](Outcome::is_provisional) landings match.
+    pub needs_provisional: bool,
 }
 
 impl Default for OutcomeFilter {
@@ -27,7 +29,14 @@ impl Default for OutcomeFilter {
 
 impl OutcomeFilter {
     pub fn from_slots(slots: RangeInclusive<Slot>) -> Self {
-        Self { slots, partitions: 0..PARTITION_COUNT, since_ms: None, until_ms: None, token: None }
+        Self {
+            slots,
+            partitions: 0..PARTITION_COUNT,
+            since_ms: None,
+            until_ms: None,
+            token: None,
+            needs_provisional: false,
+        }
     }
 
     pub fn matches_outcome(&self, outcome: &Outcome) -> bool {
@@ -36,6 +45,7 @@ impl OutcomeFilter {
             && self.partitions.contains(&outcome.key.to_partition())
             && self.since_ms.is_none_or(|since_ms| time_ms.is_some_and(|time_ms| time_ms >= since_ms))
             && self.until_ms.is_none_or(|until_ms| time_ms.is_some_and(|time_ms| time_ms < until_ms))
-            && self.token.is_none_or(|token| outcome.details.token == Some(token))
+            && self.token.is_none_or(|token| outcome.get_final_token() == Some(token))
+            && (outcome.is_provisional || !self.needs_provisional)
     }
 }

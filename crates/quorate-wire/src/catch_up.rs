@@ -6,40 +6,39 @@ use quorate_types::{IntentKey, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatchUpReply, CatchUpRequest, ClusterVersion, RequestSummary, SpendingCopy, StorePosition, UnfinishedIntent,
-    decode_value, encode_value,
+    ClusterVersion, SpendingCopy, StorePosition, TransferReply, TransferRequest, UnfinishedIntent, decode_value,
+    encode_value,
 };
 
 /// Far above the largest frame: an unfinished intent grows with its requests and their charges.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 
-/// The requester sends `Request`. In a recovery the peer sends pages, `Outcomes`, `Unfinished`, `Spending` and `Reply`.
+/// The frames through `Reply` are those of a state transfer, which `quorate-recovery` describes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpFrame {
-    Request(Box<CatchUpRequest>),
-    Outcomes(Vec<Outcome>),
-    Unfinished(Vec<UnfinishedIntent>),
-    Reply(Box<CatchUpReply>),
-    /// Some of the peer's refusals, or the keys whose `Outcomes` the requester needs.
-    Keys(Vec<IntentKey>),
-    /// It follows `Unfinished`, and precedes the `Reply` of a recovery.
-    Spending(SpendingCopy),
-    /// Instead of `Request`: the key hashes of the sender's damaged records. The peer sends `Outcomes`, then the reply.
-    RepairRequest(Vec<u64>),
-    /// The peer has sent every outcome with one of `complete_hashes`, and has no unfinished intent with one. A peer whose
-    /// disk is no source for a recovery names none.
-    RepairReply {
-        complete_hashes: Vec<u64>,
-        is_active: bool,
-        retention_watermark: Slot,
+    Request(Box<TransferRequest>),
+    /// The keys of the selected outcomes from the previous offer to `end_position` that have not been sent.
+    Offer {
+        number: u64,
+        keys: Vec<IntentKey>,
+        end_position: StorePosition,
     },
-    /// What the requester needs of the peer's store, from the previous page to this position.
-    OutcomePage(Vec<Outcome>, StorePosition),
-    KeyPage(Vec<IntentKey>, StorePosition),
-    /// Instead of `Request`, any number of times: the keys of landings whose copies lack details.
-    DetailRequest(Vec<IntentKey>),
-    /// The peer's outcomes of those keys, and the requests of those that it has not finished.
-    Details(Vec<Outcome>, Vec<(IntentKey, RequestSummary)>),
+    /// Answers each offer that has keys. Bit `i % 8` of byte `i / 8` demands the outcome of its key `i`.
+    Demand {
+        number: u64,
+        mask: Vec<u8>,
+    },
+    /// Answers each demand that has a mask.
+    Delivery {
+        number: u64,
+        outcomes: Vec<Outcome>,
+    },
+    Outcomes(Vec<Outcome>),
+    /// The key hashes of outcomes that the source cannot send because of damage. It precedes any position after them.
+    DamagedHashes(Vec<u64>),
+    Unfinished(Vec<UnfinishedIntent>),
+    Spending(SpendingCopy),
+    Reply(Box<TransferReply>),
     /// Instead of `Request`. The driver serves it, because no rule of the protocol depends on the reply.
     AnnotationRequest,
     /// The names that outcomes refer to, and the peer's record of its alarms.
@@ -47,18 +46,6 @@ pub enum CatchUpFrame {
         names: Vec<String>,
         alarm_values: [u64; 3],
         alarm_subject: Vec<u8>,
-    },
-    /// The key hashes of outcomes that the peer's pages lack because of damage. It precedes any position after them.
-    DamagedHashes(Vec<u64>),
-    /// Instead of `Request`: asks what the peer's scanner saw after `start_slot` through `end_slot`.
-    DigestRequest {
-        start_slot: Slot,
-        end_slot: Slot,
-    },
-    /// The digest is `None` if the peer could not compute it in time.
-    Digest {
-        scanned_slot: Slot,
-        digest: Option<u64>,
     },
     /// Instead of `Request`. The driver serves it.
     HeightAnchorRequest,
@@ -77,7 +64,6 @@ pub enum CatchUpFrame {
 impl CatchUpFrame {
     /// The most outcomes or keys in one frame.
     pub const MAX_ITEM_COUNT: usize = 4096;
-    pub const MAX_KEY_COUNT: usize = 32_768;
     /// The most intents in one frame. Each has a summary of every request.
     pub const MAX_INTENT_COUNT: usize = 256;
 
@@ -127,7 +113,7 @@ mod tests {
         }]);
         let mut bytes = Vec::new();
         frame.write_to(ClusterVersion::NEWEST, &mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("1d000000080201{}0101ac02090001000000", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("1d000000080601{}0101ac02090001000000", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

@@ -1,42 +1,74 @@
 //! The first and the last frame of a transfer between executors.
 
-use quorate_rules::{DocumentId, EpochKnowledge, EpochNumber, Incarnations};
-use quorate_types::{MAX_EXECUTOR_COUNT, Outcome, Slot};
+use quorate_rules::{DocumentId, EpochKnowledge, EpochNumber, Incarnation, Incarnations};
+use quorate_types::{BlockTime, Outcome, OutcomeFilter, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Phase, StopHistory, StorePosition};
+use crate::{Phase, StopHistory};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CatchUpScope {
-    /// For a recovery: every outcome, and the unfinished intents.
-    Outcomes,
-    /// The same with keys in place of outcomes, while another peer sends those.
-    Keys,
-    /// The refusals that an active executor lacks.
-    Refusals,
-    /// The outcomes that an executor lacks whose ledger nodes have a gap in their blocks.
-    Gap,
-    /// The outcomes and the closed intents that a new member lacks.
-    Join,
+/// A point in an executor's outcome store. The incarnation qualifies it, because a crash or a rollback reuses counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorePosition {
+    pub incarnation: Incarnation,
+    pub outcome_count: u64,
 }
 
-/// Asks a peer to sync `incarnations`, then to send what `scope` names, from `position` in its store.
+/// What a transfer brings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Selection {
+    /// For a start or a join: the unfinished intents, the accounts of the caps, and the outcomes that match `filter`, except
+    /// for the landings through `verified_slot`. An earlier transfer has brought those before `position`.
+    State { filter: OutcomeFilter, verified_slot: Slot, position: StorePosition },
+    /// The landings that match `filter`. If its slots have an end, the source waits briefly until it has followed them, and
+    /// sends none if its scanner's digest of them equals `digest`.
+    Landings { filter: OutcomeFilter, digest: Option<u64> },
+    /// The outcomes whose keys have these hashes.
+    Hashes(Vec<u64>),
+}
+
+impl Selection {
+    pub fn get_filter(&self) -> Option<&OutcomeFilter> {
+        match self {
+            Self::State { filter, .. } | Self::Landings { filter, .. } => Some(filter),
+            Self::Hashes(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferRequest {
+    pub sender: CatchUpRequest,
+    pub selection: Selection,
+    pub retention_watermark: Slot,
+}
+
+impl TransferRequest {
+    /// Returns whether the requester may lack `outcome`, which matches the selection's filter.
+    pub fn needs_outcome(&self, outcome: &Outcome) -> bool {
+        let is_landing = outcome.get_signature().is_some();
+        let is_selected = match self.selection {
+            Selection::State { verified_slot, .. } => !is_landing || outcome.slot > verified_slot,
+            Selection::Landings { .. } | Selection::Hashes(_) => is_landing,
+        };
+        is_selected && outcome.is_retained(self.retention_watermark)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferReply {
+    pub status: CatchUpReply,
+    /// The selected hashes of which the source has sent every outcome, and has no unfinished intent. A source without data
+    /// names none.
+    pub settled_hashes: Vec<u64>,
+    /// The source is active, and has not inherited one of the selected hashes on a disk that may be stale.
+    pub is_witness: bool,
+}
+
+/// What a source syncs before it replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatchUpRequest {
     pub incarnations: Incarnations,
     pub epochs: EpochKnowledge,
-    pub position: StorePosition,
-    pub scope: CatchUpScope,
-    /// The requester has every landing through this slot.
-    pub followed_slot: Slot,
-    pub retention_watermark: Slot,
-}
-
-impl CatchUpRequest {
-    pub fn needs_outcome(&self, outcome: &Outcome) -> bool {
-        let is_followed = outcome.get_signature().is_some() && outcome.slot <= self.followed_slot;
-        !is_followed && outcome.is_retained(self.retention_watermark)
-    }
 }
 
 /// The peer's state at a moment before it listed its unfinished intents and the last of its outcomes.
@@ -47,12 +79,10 @@ pub struct CatchUpReply {
     pub epochs: EpochKnowledge,
     /// See [`PersistentState::copied_number`](crate::PersistentState::copied_number).
     pub copied_number: Option<EpochNumber>,
-    /// The peer has compared the landings through this slot with a quorum.
-    pub verified_slot: Slot,
-    pub followed_slot: Slot,
+    /// See [`Coverage`](crate::Coverage).
+    pub followed: BlockTime,
+    pub verified: BlockTime,
     pub retention_watermark: Slot,
-    /// For each executor, a position in its store before which the requester now has every refusal.
-    pub refusal_positions: [StorePosition; MAX_EXECUTOR_COUNT],
     pub stops: StopHistory,
     /// The reply counts for a start or a join only once the requester's cluster document covers this one.
     pub document: DocumentId,

@@ -1,6 +1,6 @@
 //! What the gateway and a node exchange about the calls of clients.
 
-use quorate_types::{Answer, IntentKey, Slot, TokenId};
+use quorate_types::{Answer, BlockTime, IntentKey, Slot, TokenId};
 
 /// What clients need to know to make a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -11,6 +11,8 @@ pub struct NodeState {
     pub newest_slot: Slot,
     /// Outcomes of slot-bound ids below this slot may be gone, whatever the present retention.
     pub retention_watermark: Slot,
+    /// The store has synced every outcome before this block.
+    pub checkpoint: BlockTime,
     /// Recovery is complete. Before that the slots above may be this executor's alone, or zero.
     pub is_ready: bool,
     /// The time of this executor has been measured against a quorum's clocks, so it can compute a request's deadline.

@@ -77,11 +77,6 @@ pub struct Heartbeat {
     /// The executors, the sender included, that it knows to have an emergency stop.
     pub stopped: ExecutorSet,
     pub epoch: EpochStatus,
-    /// The number of outcomes that the sender has synced, and the highest slot in which one landed.
-    pub outcome_count: u64,
-    pub highest_outcome_slot: Slot,
-    /// No outcome of the sender from this sequence number on is a refusal.
-    pub refusal_end: u64,
     /// See `LocalStatus::ledger_id`.
     pub ledger_id: u32,
     /// `None` stands for the default, so that the heartbeat of a healthy executor needs only one byte for these.

@@ -30,7 +30,7 @@ mod view;
 mod vote_check;
 
 pub use catch_up::CatchUpFrame;
-pub use catch_up_request::{CatchUpReply, CatchUpRequest, CatchUpScope};
+pub use catch_up_request::{CatchUpReply, CatchUpRequest, Selection, StorePosition, TransferReply, TransferRequest};
 pub use client::{Backup, NodeState, Rejection, Reply};
 pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
 pub use cluster_version::ClusterVersion;
@@ -49,7 +49,7 @@ pub use log_record::LogRecord;
 pub use membership::Membership;
 pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag};
 pub use packet::PacketCodec;
-pub use persistent_state::{Checkpoint, InheritedDamage, MAX_START_COUNT, PersistentState, StorePosition};
+pub use persistent_state::{Coverage, InheritedDamage, PersistentState};
 use serde::Serialize;
 pub use spending::{
     AccountId, AccountPage, Claim, ClaimedRange, LandedSum, PackedRanges, Reservation, SpendingCopy, SpendingRecord,

@@ -10,6 +10,8 @@ pub struct Membership {
     pub epoch_number: EpochNumber,
     /// The block of the epoch's record, or the default in epoch 0.
     pub epoch_time: BlockTime,
+    /// The [`PersistentState::final_block`](crate::PersistentState::final_block) of earlier processes.
+    pub final_block: BlockTime,
     /// The in-sync set, each of which must store every refusal.
     pub members: ExecutorSet,
     /// This executor is a member, and has completed a copy during its present membership.

@@ -37,13 +37,15 @@ impl RequestSummary {
             && (self.token, &self.metadata) != (other.token, &other.metadata)
     }
 
-    /// Fills the empty fields of `outcome`, which is the landing of this request.
-    pub fn complete_outcome(&self, outcome: &mut Outcome) {
-        let OutcomeStatus::Submitted { signature } = outcome.status else { return };
+    /// Fills the empty fields of a provisional landing from the one of `requests` that has its signature, if there is one. It
+    /// stays provisional, because a request of another token or label may have the same bytes.
+    pub fn complete_outcome(requests: &[Self], outcome: &mut Outcome) {
+        let landed = requests.iter().find(|request| request.has_landed(outcome));
+        let (Some(request), OutcomeStatus::Submitted { signature }) = (landed, outcome.status) else { return };
         let mut own = Outcome::from_landing(outcome.key, signature, outcome.get_block_time());
-        (own.pinned_slot, own.action_hash) = (Some(self.pinned_slot), Some(self.action_hash));
-        (own.details.token, own.details.metadata) = (self.token, self.metadata.clone());
-        own.details.charge = Some(self.charge.clone());
+        (own.pinned_slot, own.action_hash) = (Some(request.pinned_slot), Some(request.action_hash));
+        (own.details.token, own.details.metadata) = (request.token, request.metadata.clone());
+        own.details.charge = Some(request.charge.clone());
         outcome.merge(&own);
     }
 }

@@ -151,12 +151,10 @@ impl ReplayCluster {
         match task {
             Task::FetchState { peer, request } => {
                 let (client, mut server) = MemoryStream::create_pair();
-                self.spawn_task(peer, async move |node| drop(node.serve_catch_up(index, &mut server).await));
-                // The replay's only copies are those of empty stores, which need no further stream.
-                let connect = async |_| Err(std::io::ErrorKind::Unsupported.into());
-                self.spawn_task(index, async move |node| {
-                    node.fetch_state(peer, *request, Ok(client), connect, |_| ()).await
+                self.spawn_task(peer, async move |node| {
+                    drop(quorate_recovery::serve_transfers(&*node, &mut server).await)
                 });
+                self.spawn_task(index, async move |node| drop(node.fetch_state(peer, *request, Ok(client)).await));
             }
             Task::ScanBlocks { followed_slot } => {
                 let ledger = Rc::clone(&self.ledger);

@@ -50,7 +50,7 @@ impl Executor {
         let shard_count = driver.shard_queues.len();
         let nonce = cluster.get_own_index() as u64 + 1;
         let fee_payer = driver.builder.load().get_fee_payer_addresses()[0];
-        let replay = replay_log(Vec::new(), true, 0);
+        let replay = replay_log(Vec::new(), true);
         let node = Arc::new(Node::new(driver, Arc::new(cluster), NodeSettings::new(shard_count), &replay));
         let channel = ReplayChannel::new(Arc::clone(&node));
         let mut control = FrameRouter::new(Arc::clone(&node), channel, replay, nonce);

@@ -8,6 +8,7 @@ use quorate_voting::Event;
 
 use crate::bookkeeping::check_outcome_details;
 use crate::caps::check_cap;
+use crate::exports::check_exports;
 use crate::history::{EPOCH_US, GivenAnswer, IntentHistory, StopEvent};
 use crate::{History, MS};
 
@@ -43,6 +44,8 @@ pub enum Guarantee {
     AppliedDocument,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
     GaplessScan,
+    /// Before its checkpoint, each executor has every outcome, and all have the same rows.
+    ExactExports,
     /// No executor raises an alarm without cause.
     NoFalseAlarm,
     /// Once the faults end, every executor recovers, every call is answered and a new intent lands.
@@ -64,7 +67,7 @@ impl fmt::Display for Violation {
 
 type Checker = fn(&History, IntentKey, &IntentHistory) -> Result<(), String>;
 
-const CHECKERS: [(Guarantee, Checker); 12] = [
+const CHECKERS: [(Guarantee, Checker); 13] = [
     (Guarantee::AtMostOnce, check_at_most_once),
     (Guarantee::QuorumMatch, check_quorum_match),
     (Guarantee::Deadline, check_deadline),
@@ -76,6 +79,7 @@ const CHECKERS: [(Guarantee, Checker); 12] = [
     (Guarantee::SilentMinority, check_silent_minority),
     (Guarantee::FinalStop, check_final_stop),
     (Guarantee::GaplessScan, check_scan_gaps),
+    (Guarantee::ExactExports, check_exports),
     (Guarantee::NoFalseAlarm, check_alarms),
 ];
 
@@ -302,7 +306,13 @@ fn check_scan_gaps(history: &History, key: IntentKey, intent: &IntentHistory) ->
     gap.map_or(Ok(()), |(executor, _)| Err(format!("executor={executor} recovered without the landing")))
 }
 
-fn check_alarms(_: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+fn check_alarms(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    // A voter whose blocks omit or trail a landing forgets its vote when the id leaves the retention.
+    let may_be_forgotten =
+        history.retention_slots.is_some() && intent.calls.iter().any(|call| call.request.flags.is_slot_bound);
+    if !intent.foreign_at.is_empty() && !may_be_forgotten {
+        return Err(format!("executors={:?} reported a foreign landing", intent.foreign_at));
+    }
     match intent.reports.iter().find(|(_, event)| *event == Event::Contradiction) {
         Some((executor, _)) => Err(format!("contradiction at executor={executor}")),
         None => Ok(()),

@@ -182,7 +182,8 @@ impl Ledger {
             return Reception::Landed(landing.slot);
         }
         let slot = self.get_newest_slot(now_us) + 1;
-        let mut landing = LandedTransaction { transaction, slot, arrived_us: now_us, execution: Execution::default() };
+        let execution = Execution { fee_lamports: Some(crate::transaction::FEE_LAMPORTS), ..Execution::default() };
+        let mut landing = LandedTransaction { transaction, slot, arrived_us: now_us, execution };
         if let Some(chain) = self.chain {
             // The result depends on the block's state, so it can differ between two forks.
             landing.execution.error =

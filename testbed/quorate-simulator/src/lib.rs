@@ -13,6 +13,7 @@ mod documents;
 mod environment;
 mod epoch_records;
 mod executor;
+mod exports;
 mod fault;
 mod history;
 mod ledger;

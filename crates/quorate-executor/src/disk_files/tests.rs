@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use quorate_storage::format::BLOCK_BYTES;
 use quorate_storage::{LogOptions, Ticket, create_preloaded_outcome};
+use quorate_types::BlockTime;
 use quorate_types::Outcome;
+use quorate_wire::Coverage;
 use quorate_wire::PersistentState;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -64,7 +66,7 @@ fn wait_until(mut predicate: impl FnMut() -> bool) {
     }
 }
 
-/// Adds the outcomes of `indexes`, and logs a progress whose `followed_slot` says that the store has all below `end_index`.
+/// Adds the outcomes of `indexes`, and logs a progress whose coverage says that the store has all below `end_index`.
 /// The files' names and lengths do not depend on the timing of the background threads.
 fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_watermark: u64) {
     let (directory, DiskFiles { log, store, fingerprints }, _) = start_files(path).unwrap();
@@ -84,7 +86,7 @@ fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_waterm
     fingerprints.update_fingerprint(&store).unwrap();
     let outcome_count = store.get_count();
     let progress = PersistentState {
-        followed_slot: end_index,
+        coverage: Coverage::from_block(BlockTime { slot: end_index, time_ms: 0 }),
         outcome_count,
         retention_watermark,
         ..PersistentState::from_init()
@@ -129,7 +131,7 @@ fn check_start(path: &Path) -> Option<PersistentState> {
     let (DiskFiles { store, .. }, Replay { progress, .. }) = open_files(path).ok()?;
     let outcomes = Vec::from_iter((0..1500).map(create_outcome));
     let is_required = |outcome: &&Outcome| progress.is_complete && outcome.is_retained(RETENTION_FLOOR);
-    for outcome in outcomes[..progress.followed_slot as usize].iter().filter(is_required) {
+    for outcome in outcomes[..progress.coverage.followed.slot as usize].iter().filter(is_required) {
         wait_until(|| match store.read(outcome.key) {
             Ok(found) => {
                 assert_eq!(found.as_ref(), Some(outcome));
@@ -155,7 +157,7 @@ fn backup_over_a_refill_starts_without_a_loss() {
     runs.for_each(|name| fs::remove_file(backup.join(name)).unwrap());
     copy_files(&backup, &refill);
     let progress = check_start(&refill).unwrap();
-    assert_eq!((progress.is_complete, progress.followed_slot), (true, 800));
+    assert_eq!((progress.is_complete, progress.coverage.followed.slot), (true, 800));
 }
 
 #[test]

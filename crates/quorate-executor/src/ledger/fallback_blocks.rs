@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quorate_ledger::Block;
-use quorate_node::FallbackCoverage;
+use quorate_recovery::FallbackCoverage;
+use quorate_types::BlockTime;
 use quorate_types::{ExecutorIndex, ExecutorSet};
 
 use super::LedgerState;
@@ -85,8 +86,9 @@ impl LedgerState {
                     break;
                 }
                 read_slot = block.slot;
+                let block_time = BlockTime { slot: block.slot, time_ms: block.time_ms };
                 handle_block(block);
-                self.fallbacks.lock().get_coverage(fallback_index).slot = read_slot;
+                self.fallbacks.lock().get_coverage(fallback_index).block = block_time;
             }
         }
     }

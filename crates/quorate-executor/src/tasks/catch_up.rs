@@ -7,17 +7,16 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use quorate_node::CopyCounts;
-use quorate_recovery::CatchUpStream;
+use quorate_recovery::{CatchUpStream, TransferCounts, run_audits, run_comparisons, serve_transfers, skip_blocks};
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
 use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
-use quorate_wire::{CatchUpFrame, CatchUpRequest, CatchUpScope};
+use quorate_wire::{CatchUpFrame, CatchUpRequest};
 
 use super::Tasks;
 use crate::active_version::get_active_version;
-use crate::failure::exit_with_error;
+use crate::alarms::AlarmCause;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The requester reads no faster than its disk writes.
@@ -69,28 +68,40 @@ pub(super) fn start_early_connections(streams: &StreamEndpoint, peers: ExecutorS
 
 impl Tasks {
     pub(super) fn fetch_state(&self, peer: ExecutorIndex, request: CatchUpRequest) {
-        let (started_at, scope) = (Instant::now(), request.scope);
+        let started_at = Instant::now();
         let early_connection = self.early_connections.lock().remove(&peer);
         let early_stream = early_connection.and_then(|thread| thread.join().expect("a connect does not panic").ok());
         let stream = early_stream.map_or_else(|| self.connect(peer), |stream| self.start_stream(stream));
-        let connect = async |peer| self.connect(peer);
-        block_on(self.node.fetch_state(peer, request, stream, connect, |result| {
-            let (peer, duration_ms) =
-                (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
-            match result {
-                Ok((_, counts)) if scope == CatchUpScope::Refusals && counts.outcome_count == 0 => {}
-                Ok((_, CopyCounts { outcome_count, unfinished_count })) => {
-                    tracing::info!(peer, ?scope, outcome_count, unfinished_count, duration_ms, "copied a peer's state");
-                }
-                Err(error) => tracing::info!(peer, "a copy from a peer ended early: {error}"),
+        let result = block_on(self.node.fetch_state(peer, request, stream));
+        let (peer, duration_ms) = (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
+        match result {
+            Ok(TransferCounts { outcome_count, unfinished_count }) => {
+                tracing::info!(peer, outcome_count, unfinished_count, duration_ms, "copied a peer's state");
             }
-        }));
+            Err(error) => tracing::info!(peer, "a copy from a peer ended early: {error}"),
+        }
     }
 
-    /// See [`quorate_node::Node::skip_blocks`].
+    pub(super) fn run_comparisons(&self, peer: ExecutorIndex) -> ! {
+        block_on(run_comparisons(&*self.node, peer, async || self.connect(peer)))
+    }
+
+    pub(super) fn run_audits(&self) -> ! {
+        let alarms = &self.node.get_driver().alarms;
+        block_on(run_audits(
+            &*self.node,
+            async |peer| self.connect(peer),
+            |keys| {
+                keys.iter().for_each(|&key| alarms.raise_for_intent(AlarmCause::NoVotes, key));
+                alarms.try_sync()
+            },
+        ))
+    }
+
+    /// See [`skip_blocks`].
     pub(super) fn skip_blocks(&self, next_slot: Slot) -> Option<Slot> {
         let fallbacks = self.node.get_driver().ledger.list_fallback_coverages();
-        let last_slot = block_on(self.node.skip_blocks(next_slot, &fallbacks, async |peer| self.connect(peer)))?;
+        let last_slot = block_on(skip_blocks(&*self.node, next_slot, &fallbacks, async |peer| self.connect(peer)))?;
         tracing::warn!(first_slot = next_slot, last_slot, "copied the peers' landings in place of missing blocks");
         Some(last_slot)
     }
@@ -147,10 +158,7 @@ impl Tasks {
             CatchUpFrame::OwnPriceRequest => self.serve_own_prices(&mut stream)?,
             frame => {
                 stream.peeked_frame = Some(frame);
-                match block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream)) {
-                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => exit_with_error(error.into()),
-                    result => result?,
-                }
+                block_on(serve_transfers(&*self.node, &mut stream))?;
             }
         }
         Ok(stream.stream.close()?)

@@ -3,7 +3,6 @@
 mod annotations;
 mod block_audit;
 mod catch_up;
-mod landing_audit;
 mod solana;
 
 use std::collections::BTreeSet;
@@ -21,8 +20,6 @@ use quorate_types::{BlockTime, Slot};
 
 use self::block_audit::SkippedBlocks;
 use self::catch_up::{EarlyConnections, start_early_connections};
-pub use self::landing_audit::FollowedSlotQueue;
-use self::landing_audit::UnknownLandings;
 use crate::disk_space::watch_disk_space;
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
@@ -33,7 +30,6 @@ pub struct Tasks {
     config: Arc<ExecutorConfig>,
     pub streams: StreamEndpoint,
     early_connections: Mutex<EarlyConnections>,
-    pub unknown_landings: UnknownLandings,
     skipped_blocks: SkippedBlocks,
 }
 
@@ -45,10 +41,9 @@ impl Tasks {
         streams: StreamEndpoint,
     ) -> anyhow::Result<Arc<Self>> {
         let listener = streams.listen()?;
-        let unknown_landings = UnknownLandings::open(node.get_driver().disk.directory.clone())?;
         let skipped_blocks = SkippedBlocks::open(node.get_driver().disk.directory.clone())?;
         let early_connections = Mutex::new(start_early_connections(&streams, node.get_cluster().peers));
-        let tasks = Arc::new(Self { node, config, streams, early_connections, unknown_landings, skipped_blocks });
+        let tasks = Arc::new(Self { node, config, streams, early_connections, skipped_blocks });
         tasks.spawn("receipts", Placement::LastCpu, |tasks| tasks.pass_receipts());
         tasks.spawn("state-feed", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
@@ -90,19 +85,15 @@ impl Tasks {
             )
         });
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
-        tasks.spawn("landing-compare", Placement::Idle, |tasks| {
-            block_on(tasks.node.run_landing_comparisons(async |peer| tasks.connect(peer)))
-        });
+        for peer in tasks.node.get_cluster().peers.iter() {
+            tasks.spawn("landing-compare", Placement::Any, move |tasks| tasks.run_comparisons(peer));
+        }
         // It holds the lock of the store's writer at times, so it must not wait for an idle core.
-        tasks.spawn("completion", Placement::Any, |tasks| {
-            block_on(tasks.node.run_completions(async |peer| tasks.connect(peer)))
-        });
+        tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_audits());
         tasks.spawn("annotations", Placement::Any, |tasks| {
             tasks.copy_annotations();
             Ok(())
         });
-        tasks.spawn("landing-store", Placement::Any, |tasks| tasks.unknown_landings.store_continuously());
-        tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_landing_audit());
         tasks.spawn("block-audit", Placement::Any, |tasks| tasks.run_block_audit());
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)
@@ -189,9 +180,6 @@ impl Tasks {
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |next_slot, block| {
             let (slots, signatures) = (next_slot..=block.slot, self.list_foreign_signatures(&block));
             self.skipped_blocks.record_scan(&driver.alarms, slots, &signatures, driver.ledger.get_ledger_slot());
-            if !self.node.is_ready() {
-                self.queue_stored_landings(&block);
-            }
             self.node.scan_records(get_block_time(&block), &block.records);
             block_on(self.node.scan_block(get_block_time(&block), iter_entries(&block)));
             Ok(())

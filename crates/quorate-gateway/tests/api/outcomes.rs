@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quorate_config::Scope;
 use quorate_transaction::FeePayer;
-use quorate_types::{Execution, ExecutionError, FeePayerId, IntentKey, Outcome, OutcomeDetails, TokenId};
+use quorate_types::{BlockTime, Execution, ExecutionError, FeePayerId, IntentKey, Outcome, OutcomeDetails, TokenId};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, create_intent, get_error, wait_until};
@@ -97,6 +97,38 @@ async fn outcomes_are_filtered_and_keep_the_name_of_a_revoked_token() {
 }
 
 #[tokio::test]
+async fn token_filter_waits_for_a_provisional_landing_and_the_checkpoint_for_the_end() {
+    let fixture = Fixture::start();
+    fixture.engine.state.send_modify(|state| state.checkpoint = BlockTime { slot: 7, time_ms: 9 });
+    let details = OutcomeDetails { token: Some(TokenId::from_name("operator")), ..OutcomeDetails::default() };
+    let [first, second, third] =
+        [1, 2, 3].map(|byte| Outcome { details: details.clone(), ..create_outcome(IntentKey([byte; 16])) });
+    fixture.engine.add_outcomes([first, Outcome { is_provisional: true, ..second.clone() }, third]);
+    let (_, page) = fixture.get("/v1/outcomes").await;
+    assert_eq!(json!(list_values(&page, "token")), json!(["operator", null, "operator"]));
+    assert_eq!([&page["checkpoint_slot"], &page["checkpoint_time_ms"]], [7, 9]);
+    let (_, page) = fixture.get("/v1/outcomes?token=operator").await;
+    assert_eq!((&page["position"], &page["checkpoint_slot"]), (&json!(1), &Value::Null));
+
+    let target = format!("/v1/outcomes?token=operator&wait_ms=20000&cursor={}", page["next_cursor"].as_str().unwrap());
+    let complete_landing = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        assert!(fixture.engine.store.complete_outcomes(&[second]).unwrap());
+    };
+    let ((_, page), ()) = tokio::join!(fixture.get(&target), complete_landing);
+    assert_eq!((list_values(&page, "token").len(), &page["checkpoint_slot"]), (2, &json!(7)));
+}
+
+#[tokio::test]
+async fn label_reaches_the_request_unless_it_is_too_long() {
+    let fixture = Fixture::start();
+    let create_labelled = |length| quorate_api::Intent { label: Some("x".repeat(length)), ..create_intent("a") };
+    assert_eq!(get_error(&fixture.submit(&create_labelled(65)).await), (400, "invalid_field"));
+    assert_eq!(fixture.submit(&create_labelled(64)).await.0, 200);
+    assert_eq!(fixture.engine.list_requests()[0].metadata.get_label(), Some(&*"x".repeat(64)));
+}
+
+#[tokio::test]
 async fn status_covers_the_time_of_a_dropped_outcome() {
     const TIME_MS: u64 = 1_800_000_000_000;
     let fixture = Fixture::start();
@@ -108,7 +140,7 @@ async fn status_covers_the_time_of_a_dropped_outcome() {
     };
     fixture.engine.add_outcomes((0..5_000).map(create_bound_outcome));
     assert!(fixture.get("/v1/status").await.1["retained_since_ms"].is_null());
-    fixture.engine.store.set_retention_watermark(1_001);
+    fixture.engine.store.set_retention_watermark(1_003);
     wait_until(async || fixture.get("/v1/status").await.1["retained_since_ms"] == TIME_MS + 1).await;
 }
 

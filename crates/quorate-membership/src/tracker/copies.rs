@@ -4,7 +4,7 @@ use quorate_rules::{CopyRules, DocumentLineage, EpochNumber, EpochRecord, LogSeq
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 use quorate_wire::{CatchUpReply, Phase};
 
-use super::{MembershipTracker, RecoveryWait};
+use super::{Effect, MembershipTracker, RecoveryWait};
 
 /// The pause between two copies from one peer.
 const RETRY_INTERVAL_US: u64 = 100_000;
@@ -44,10 +44,6 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(durable_number: Option<EpochNumber>) -> Self {
         Self { durable_number, ..Self::default() }
-    }
-
-    pub fn is_running(&self, peer: ExecutorIndex) -> bool {
-        self.peers[peer].running.is_some()
     }
 
     pub fn record_result(&mut self, now_us: u64, peer: ExecutorIndex, reply: Option<CatchUpReply>) {
@@ -150,10 +146,10 @@ impl MembershipTracker {
             });
             // The blocks are scanned for the fee payers of every source.
             let is_source = heartbeat.phase != Phase::Starting && self.peers[peer].fee_payer_report_us.is_some();
-            let is_idle = copy.running.is_none() && now_us >= copy.retry_us && !self.refusal_copies.is_fetching(peer);
+            let is_idle = copy.running.is_none() && now_us >= copy.retry_us;
             if is_useful && is_source && is_idle {
                 self.copies.peers[peer].running = Some(CopyTerms { epoch, is_past_expiry });
-                self.fetch_state(now_us, peer);
+                self.effects.push_back(Effect::FetchState { peer, request: self.create_catch_up_request().into() });
             }
         }
     }

@@ -112,6 +112,7 @@ impl MembershipTracker {
             incarnations: self.progress.incarnations,
             epoch_number: epoch.record.number,
             epoch_time: epoch.block,
+            final_block: self.initial_final_block,
             members: self.get_members(),
             is_synced: self.is_synced(),
         };

@@ -55,7 +55,7 @@ impl MembershipTracker {
             let newest_slot = self.peers.iter().map(|peer| peer.heartbeat.newest_slot).fold(own_slot, Slot::max);
             // The second lifetime covers a peer whose feed is ahead of its last heartbeat.
             let expiry_slot = newest_slot + 2 * self.cluster.settings.lifetime_slots;
-            self.progress.fee_payers.remove_expired(self.progress.followed_slot, expiry_slot);
+            self.progress.fee_payers.remove_expired(self.progress.coverage.followed.slot, expiry_slot);
             self.publish_fee_payers();
         }
         let peers = match self.phase {

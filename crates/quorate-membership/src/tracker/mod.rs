@@ -11,7 +11,6 @@ mod inherited_damage;
 mod majority_watermark;
 mod member_policy;
 mod recovery_wait;
-mod refusal_copies;
 mod send_lease;
 mod start;
 mod state_log;
@@ -20,15 +19,14 @@ mod transfers;
 mod view;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 
 pub use clock::CLOCK_TOLERANCE_US;
 use quorate_rules::{EpochKnowledge, FeePayerLists, FeePayerReport, Incarnation, Incarnations, LogSequence};
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{
-    CatchUpRequest, Checkpoint, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension, MAX_FEED_LAG_SLOTS,
-    Membership, PersistentState, Phase, StorePosition, View,
+    CatchUpRequest, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension, MAX_FEED_LAG_SLOTS, Membership,
+    PersistentState, Phase, View,
 };
 pub use recovery_wait::RecoveryWait;
 pub use send_lease::MAX_LEASE_US;
@@ -42,12 +40,10 @@ use self::epochs::EpochTracker;
 use self::fee_payers::FeePayerExchange;
 use self::inherited_damage::UnloggedDamage;
 use self::member_policy::MemberPolicy;
-use self::refusal_copies::RefusalCopies;
 use self::send_lease::SendLease;
 use self::start::Start;
 use self::state_log::StateLog;
 use self::stop::Stops;
-use self::transfers::Transfers;
 use self::view::Peer;
 
 const HEARTBEAT_INTERVAL_US: u64 = 10_000;
@@ -81,9 +77,9 @@ pub enum Effect {
         peer: ExecutorIndex,
         request: Box<CatchUpRequest>,
     },
-    /// Pass an empty block of `followed_slot` to every shard, then every later block.
+    /// Pass an empty block `followed` to every shard, then every later block.
     StartBlockScan {
-        followed_slot: Slot,
+        followed: BlockTime,
     },
     /// Abandon the copies in progress, then activate every shard.
     Activate,
@@ -123,14 +119,8 @@ pub struct LocalStatus {
     pub disk_backlog_us: u64,
     /// See [`LedgerDelay::get_backlog_us`](quorate_wire::LedgerDelay::get_backlog_us).
     pub ledger_backlog_us: u64,
-    /// The number of outcomes in the store, synced or not.
-    pub stored_count: u64,
     /// The number of outcomes that the store has synced.
     pub outcome_count: u64,
-    /// At least the highest slot in which one of them landed.
-    pub highest_outcome_slot: Slot,
-    /// No outcome from this sequence number on is a refusal.
-    pub refusal_end: u64,
 }
 
 pub struct MembershipTracker {
@@ -156,10 +146,10 @@ pub struct MembershipTracker {
     send_lease: SendLease,
     clock: ClusterClock,
     fee_payers: FeePayerExchange,
-    transfers: Transfers,
+    is_scanning: bool,
+    /// See [`Membership::final_block`].
+    initial_final_block: BlockTime,
     unlogged_damage: Option<UnloggedDamage>,
-    pending_watermark: Option<majority_watermark::PendingWatermark>,
-    refusal_copies: RefusalCopies,
     sync_peak: view::RecentPeak,
     next_heartbeat_us: u64,
     next_progress_us: u64,
@@ -168,8 +158,8 @@ pub struct MembershipTracker {
 }
 
 impl MembershipTracker {
-    /// `progress` is the newest on the disk, and `initial_outcome_count` the store's length before the log's replay.
-    pub fn new(cluster: Arc<Cluster>, progress: PersistentState, initial_outcome_count: u64, nonce: u64) -> Self {
+    /// `progress` is the newest on the disk.
+    pub fn new(cluster: Arc<Cluster>, progress: PersistentState, nonce: u64) -> Self {
         let mut tracker = Self {
             silent: cluster.peers,
             cluster,
@@ -182,7 +172,7 @@ impl MembershipTracker {
             view: View::default(),
             effects: VecDeque::new(),
             log: StateLog::new(&progress),
-            start: Start::new(nonce, initial_outcome_count),
+            start: Start::new(nonce),
             copies: Copies::new(progress.copied_number),
             epochs: EpochTracker::new(&progress.epochs),
             member_policy: MemberPolicy::default(),
@@ -190,10 +180,9 @@ impl MembershipTracker {
             send_lease: SendLease::default(),
             clock: ClusterClock::default(),
             fee_payers: FeePayerExchange::new(&progress.fee_payers),
-            transfers: Transfers::default(),
+            is_scanning: false,
+            initial_final_block: progress.final_block,
             unlogged_damage: None,
-            pending_watermark: None,
-            refusal_copies: RefusalCopies::new(&progress),
             sync_peak: view::RecentPeak::default(),
             next_heartbeat_us: 0,
             next_progress_us: 0,
@@ -278,14 +267,6 @@ impl MembershipTracker {
             self.record_stop(sender, heartbeat);
             self.send_lease.record_grant(sender, heartbeat, echo.map(|(echoed_us, _)| echoed_us));
         }
-        let incarnation = self.progress.incarnations.0[sender];
-        if heartbeat.phase == Phase::Active {
-            self.peers[sender].recovered_outcome_count.get_or_insert(heartbeat.outcome_count);
-        }
-        if heartbeat.phase != Phase::Starting && self.phase == Phase::Active {
-            let position = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
-            self.peers[sender].next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
-        }
     }
 
     /// Reports that every [`Effect::AppendPersistentState`] through `sequence` is durable.
@@ -296,31 +277,6 @@ impl MembershipTracker {
     /// Reports that the outcome store has synced `count` outcomes.
     pub fn raise_outcome_count(&mut self, count: u64) {
         self.progress.outcome_count = self.progress.outcome_count.max(count);
-    }
-
-    /// Returns what the store will hold after its next sync. The shards have followed the blocks through `scanned_slot`.
-    pub fn create_checkpoint(&self, scanned_slot: Slot) -> Checkpoint {
-        let PersistentState { followed_slot, copy_positions, .. } = self.progress;
-        Checkpoint { followed_slot, scanned_slot: scanned_slot.max(self.get_scanned_slot()), copy_positions }
-    }
-
-    /// Reports that the store has synced since `checkpoint` was created.
-    pub fn set_checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.progress.checkpoint = Some(checkpoint);
-    }
-
-    /// See [`PersistentState::uncompared_start`].
-    pub fn set_uncompared_start(&mut self, start: Checkpoint) {
-        self.progress.uncompared_start = Some(start);
-    }
-
-    /// See [`PersistentState::incomplete_sequences`].
-    pub fn set_incomplete_sequences(&mut self, sequences: Option<Range<u64>>) {
-        self.progress.incomplete_sequences = sequences;
-    }
-
-    fn get_scanned_slot(&self) -> Slot {
-        self.progress.checkpoint.map_or(0, |checkpoint| checkpoint.scanned_slot)
     }
 
     /// Raises the retention watermark. The driver drops outcomes below it only after a later progress record is synced, and
@@ -348,10 +304,6 @@ impl MembershipTracker {
             self.stops.changed_us = now_us;
         }
         self.raise_outcome_count(local.outcome_count);
-        // The block scanner passes over a landing that is in the store, where an import may have put it without a sync.
-        if local.is_activated {
-            self.progress.followed_slot = self.progress.followed_slot.max(local.followed_slot);
-        }
         self.update_durable_copy();
         self.follow_epochs();
         if let Some(slot) = self.get_votable_slot().filter(|&slot| slot != self.newest_slot.0) {
@@ -366,16 +318,7 @@ impl MembershipTracker {
             && self.log.is_synced(self.log.appended_sequence)
         {
             self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
-            self.copy_refusals(now_us);
-            self.adopt_majority_watermark(now_us);
-            for (index, peer) in self.peers.iter_mut().enumerate() {
-                let is_covered = |&mut (position, slot): &mut _| {
-                    slot <= self.progress.followed_slot && self.refusal_copies.covers_position(index, &position)
-                };
-                if let Some((position, _)) = peer.next_copy_position.take_if(is_covered) {
-                    self.progress.copy_positions[index] = position;
-                }
-            }
+            self.adopt_majority_watermark();
             self.append_persistent_state();
         }
         if now_us >= self.next_heartbeat_us {
@@ -439,9 +382,6 @@ impl MembershipTracker {
             silent: self.silent,
             stopped: self.get_stopped_executors(),
             epoch: self.create_epoch_status(),
-            outcome_count: self.local.outcome_count,
-            highest_outcome_slot: self.local.highest_outcome_slot,
-            refusal_end: if self.local.is_activated { self.local.refusal_end } else { u64::MAX },
             ledger_id: self.local.ledger_id,
             extension: (extension != HeartbeatExtension::default()).then_some(extension),
         }
@@ -568,11 +508,7 @@ impl MembershipTracker {
     pub fn get_peer_status(&self, index: ExecutorIndex) -> PeerStatus {
         let peer = &self.peers[index];
         let wall_offset_us = peer.clock.estimate_wall_offset_us();
-        let compared = self.refusal_copies.get_positions()[index];
-        let is_current = compared.incarnation == self.progress.incarnations.0[index]
-            && peer.recovered_outcome_count.is_some_and(|count| count <= compared.outcome_count);
         PeerStatus {
-            compared_outcome_count: if is_current { compared.outcome_count } else { 0 },
             is_silent: self.silent.contains(index),
             heartbeat: peer.heartbeat,
             round_trip_us: peer.clock.round_trip_us,

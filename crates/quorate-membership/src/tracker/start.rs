@@ -55,8 +55,6 @@ pub(super) struct Start {
     pub stage: RecoveryStage,
     /// Separates this process from any other of the same disk.
     pub nonce: u64,
-    /// The length of the outcome store before this process wrote to it.
-    initial_outcome_count: u64,
     /// When the incarnation was chosen.
     chosen_us: u64,
     /// The copies that completed the start.
@@ -65,9 +63,9 @@ pub(super) struct Start {
 }
 
 impl Start {
-    pub fn new(nonce: u64, initial_outcome_count: u64) -> Self {
+    pub fn new(nonce: u64) -> Self {
         let stage = RecoveryStage::Discovering;
-        Self { stage, nonce, initial_outcome_count, chosen_us: 0, sources: Sources::default(), wait: None }
+        Self { stage, nonce, chosen_us: 0, sources: Sources::default(), wait: None }
     }
 
     pub fn get_expiry_slot(&self) -> Option<Slot> {
@@ -170,18 +168,16 @@ impl MembershipTracker {
             });
         }
         let known = self.progress.incarnations.0[self.cluster.get_own_index()];
-        let known = self.progress.starts.last().map_or(known, |start| known.max(start.incarnation));
+        let known = known.max(self.progress.chosen_incarnation);
         let incarnation =
             Incarnation { slot: newest_slot.max(known.slot), counter: known.counter + 1, nonce: self.start.nonce };
         (self.incarnation, self.start.chosen_us) = (Some(incarnation), now_us);
-        let outcome_count = self.start.initial_outcome_count;
-        self.progress.record_start(quorate_wire::StorePosition { incarnation, outcome_count });
+        self.progress.chosen_incarnation = incarnation;
         let sequence = self.append_persistent_state();
         self.enter_stage(RecoveryStage::StoringIncarnation { sequence });
     }
 
     fn advance_copies(&mut self, now_us: u64) {
-        self.expire_bulk(now_us);
         let (epoch, settings) = (self.progress.epochs.current, &self.cluster.settings);
         let is_named = Some(epoch.record.incarnations.0[settings.own_index]) == self.incarnation;
         if self.start.stage == RecoveryStage::Copying && is_named {

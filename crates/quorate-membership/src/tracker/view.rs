@@ -1,7 +1,7 @@
 //! What the tracker knows of the peers, and the summary that shards act on.
 
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
-use quorate_wire::{CONGESTION_DELAY_US, Cluster, Heartbeat, Phase, StorePosition};
+use quorate_wire::{CONGESTION_DELAY_US, Cluster, Heartbeat, Phase};
 
 use super::HEARTBEAT_INTERVAL_US;
 use super::clock::PeerClock;
@@ -44,9 +44,6 @@ pub struct PeerStatus {
     pub round_trip_us: Option<u64>,
     /// The peer's wall clock minus cluster time.
     pub clock_offset_us: Option<i64>,
-    /// This executor has every refusal among this many of the peer's outcomes. It is zero until that includes all that the
-    /// peer has recovered, because a refill changes the order, and an export compares the count with an earlier one.
-    pub compared_outcome_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,10 +71,6 @@ pub(super) struct Peer {
     pub disk_stalled_until_us: u64,
     /// `sent_us` of the newest report of fee payers from the peer's current incarnation.
     pub fee_payer_report_us: Option<u64>,
-    /// The length of the peer's store when its current incarnation was first heard active.
-    pub recovered_outcome_count: Option<u64>,
-    /// A position in the peer's outcome store that becomes the copy position once the block scanner passes the slot.
-    pub next_copy_position: Option<(StorePosition, Slot)>,
 }
 
 impl Peer {

@@ -21,5 +21,5 @@ pub fn create_cluster(executor_count: usize) -> Cluster {
 
 /// Returns the tracker of that executor, freshly initialized.
 pub fn create_tracker(executor_count: usize) -> MembershipTracker {
-    MembershipTracker::new(Arc::new(create_cluster(executor_count)), PersistentState::from_init(), 0, 1)
+    MembershipTracker::new(Arc::new(create_cluster(executor_count)), PersistentState::from_init(), 1)
 }

@@ -104,6 +104,7 @@ fn convert_outcome(released: &ReleasedOutcome) -> anyhow::Result<Outcome> {
             },
             ..OutcomeDetails::default()
         },
+        is_provisional: false,
     })
 }
 

@@ -73,9 +73,6 @@ impl<D: Driver> ShardWorker<D> {
         driver.prefetch_outcomes(outcomes.clone().map(|outcome| outcome.key));
         for outcome in outcomes {
             driver.insert_outcome(outcome);
-            if outcome.get_signature().is_none() {
-                self.node.record_refusal();
-            }
         }
         self.unsynced_batches.push_back((driver.append_log(log_records), *log_sequence));
         log_records.clear();
@@ -86,7 +83,7 @@ impl<D: Driver> ShardWorker<D> {
 impl<D: Driver> SharedQueries for Node<D> {
     fn find_outcome(&self, key: IntentKey) -> Lookup {
         if self.has_inherited_damage(key) {
-            self.blocked_lookups.lock().push(key);
+            self.recovery.blocked_lookups.lock().push(key);
             return Lookup::Deferred;
         }
         self.driver.find_outcome(key)

@@ -60,6 +60,7 @@ fn create_outcome(index: u64) -> Outcome {
         voters: ExecutorSet::from_count(3),
         is_slot_bound: false,
         details: quorate_types::OutcomeDetails { metadata, ..Default::default() },
+        is_provisional: false,
     }
 }
 

@@ -66,8 +66,7 @@ impl OutcomeStore {
             let length = (synced_count - number * layout.segment_capacity).min(layout.segment_capacity);
             let records = ignore_damage(read_samples(layout, number, [length / 2, length].into_iter()))?;
             for (sequence, outcome) in records.into_iter().flatten() {
-                let dropping_floor =
-                    outcome.pinned_slot.filter(|_| outcome.is_slot_bound).map_or(Slot::MAX, |slot| slot + 1);
+                let dropping_floor = outcome.find_dropping_watermark().unwrap_or(Slot::MAX);
                 samples.push([sequence, compute_index_hash(outcome.key), dropping_floor]);
             }
         }

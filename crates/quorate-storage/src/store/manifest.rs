@@ -71,7 +71,7 @@ impl SegmentEntry {
         let mut bytes = [0; ENTRY_BYTES];
         let mut output = &mut bytes[..];
         let Self { digest, retained_digest, previous_digest, segment_stamp, run_stamp, bounds } = *self;
-        let Bounds { first_ms, last_ms, first_slot, last_slot } = bounds;
+        let Bounds { first_ms, last_ms, first_slot, last_slot, has_provisional } = bounds;
         [
             digest.0,
             retained_digest.0,
@@ -85,6 +85,7 @@ impl SegmentEntry {
         ]
         .into_iter()
         .for_each(|value| output.put_u64_le(value));
+        output.put_u8(has_provisional.into());
         write_checksum(&mut bytes, segment_number);
         bytes
     }
@@ -102,6 +103,7 @@ impl SegmentEntry {
                 last_ms: input.get_u64_le(),
                 first_slot: input.get_u64_le(),
                 last_slot: input.get_u64_le(),
+                has_provisional: input.get_u8() != 0,
             },
         })
     }

@@ -37,6 +37,7 @@ pub fn create_preloaded_outcome(index: u64) -> Outcome {
     let mut outcome = Outcome {
         pinned_slot: Some(1),
         action_hash: Some(ActionHash(index + 1)),
+        is_provisional: false,
         voters: ExecutorSet::from_count(3),
         ..Outcome::from_landing(key, signature, BlockTime { slot: 1, time_ms: 0 })
     };

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -14,7 +13,6 @@ use quorate_types::{IntentKey, Outcome};
 
 use super::OutcomeStore;
 use super::page::compute_index_hash;
-use super::run_builder::get_landing_slot;
 use super::segment::{Layout, Record, list_damaged_sequences, salvage_segment, verify_full_segment};
 use super::shared::Shared;
 use crate::error::{Result, StorageError};
@@ -133,10 +131,6 @@ impl Shared {
         }
         drop(table);
         if repaired_count > 0 || verify_full_segment(&self.layout, segment_number).is_err() {
-            let slots = records
-                .iter()
-                .map(|record| if let Record::Intact(outcome) = record { get_landing_slot(outcome) } else { 0 });
-            self.highest_slot.fetch_max(slots.max().unwrap_or(0), Ordering::Relaxed);
             self.rewrite_segment(segment_number, &records, &hashes)?;
             tracing::warn!(segment_number, repaired_count, "rewrote a damaged segment");
         }

@@ -29,6 +29,7 @@ const TIME_BYTES: usize = 6;
 const FEE_BYTES: usize = 5;
 const SLOT_BOUND_FLAG: u8 = 1;
 const MIGRATED_FLAG: u8 = 2;
+const PROVISIONAL_FLAG: u8 = 4;
 
 pub(super) type Fields = [u8; FIELD_BYTES];
 
@@ -37,7 +38,9 @@ pub(super) fn encode_fields(outcome: &Outcome) -> Fields {
         OutcomeStatus::Submitted { signature } => (signature.0, 0),
         OutcomeStatus::Refused { reason } => ([0; 64], reason as u8),
     };
-    let flags = u8::from(outcome.is_slot_bound) * SLOT_BOUND_FLAG + u8::from(outcome.is_migrated) * MIGRATED_FLAG;
+    let flags = u8::from(outcome.is_slot_bound) * SLOT_BOUND_FLAG
+        + u8::from(outcome.is_migrated) * MIGRATED_FLAG
+        + u8::from(outcome.is_provisional) * PROVISIONAL_FLAG;
     let Execution { error, fee_lamports, solana_slot } = outcome.details.execution;
     let lead = solana_slot.and_then(|solana_slot| solana_slot.checked_sub(outcome.slot)?.checked_add(1));
     let mut fields = [0; FIELD_BYTES];
@@ -90,6 +93,7 @@ pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Out
         action_hash,
         voters,
         is_slot_bound: flags & SLOT_BOUND_FLAG != 0,
+        is_provisional: flags & PROVISIONAL_FLAG != 0,
         is_migrated: flags & MIGRATED_FLAG != 0,
         details: OutcomeDetails { time_ms, token, metadata, fee_payer, execution, charge },
     })

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use super::bounds::Bounds;
 use super::digest::Digest;
 use super::manifest::{NO_STAMP, SegmentEntry, create_stamp};
 use super::page::compute_index_hash;
@@ -50,7 +51,7 @@ impl Shared {
                 bounds: if is_dense || entry.bounds.last_ms == u64::MAX {
                     summary.bounds
                 } else {
-                    entry.bounds.merge(summary.bounds)
+                    Bounds { has_provisional: summary.bounds.has_provisional, ..entry.bounds.merge(summary.bounds) }
                 },
                 ..entry
             })

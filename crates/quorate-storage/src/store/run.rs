@@ -16,7 +16,7 @@ use crate::control::{verify_checksum, write_checksum};
 use crate::error::{DecodeError, Result, StorageError};
 use crate::file::{self, StorageFile};
 
-pub const RUN_HEADER_BYTES: usize = 68;
+pub const RUN_HEADER_BYTES: usize = 60;
 const RUN_MAGIC: [u8; 4] = *b"QRIX";
 const SEQUENTIAL_READ_BYTES: usize = 256 << 10;
 
@@ -30,8 +30,6 @@ pub struct RunHeader {
     /// The home pages and the pages that hold their overflow.
     pub page_count: u64,
     pub filter_block_count: u64,
-    /// The highest landing slot in the segments.
-    pub highest_slot: u64,
     pub filter_checksum: u32,
 }
 
@@ -40,8 +38,8 @@ impl RunHeader {
         let mut bytes = [0; RUN_HEADER_BYTES];
         let mut output = &mut bytes[..];
         output.put_slice(&RUN_MAGIC);
-        let Self { segments, entry_count, home_page_count, page_count, filter_block_count, highest_slot, .. } = self;
-        [&segments.start, &segments.end, entry_count, home_page_count, page_count, filter_block_count, highest_slot]
+        let Self { segments, entry_count, home_page_count, page_count, filter_block_count, .. } = self;
+        [&segments.start, &segments.end, entry_count, home_page_count, page_count, filter_block_count]
             .into_iter()
             .for_each(|&value| output.put_u64_le(value));
         output.put_u32_le(self.filter_checksum);
@@ -58,7 +56,6 @@ impl RunHeader {
             home_page_count: input.get_u64_le(),
             page_count: input.get_u64_le(),
             filter_block_count: input.get_u64_le(),
-            highest_slot: input.get_u64_le(),
             filter_checksum: input.get_u32_le(),
         })
     }

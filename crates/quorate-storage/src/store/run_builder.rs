@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorate_types::{Outcome, OutcomeStatus};
+use quorate_types::Outcome;
 
 use super::filter::{self, FilterEncoder};
 use super::output::{FileOutput, Pace};
@@ -17,24 +17,15 @@ const ENTRIES_PER_HOME_PAGE: u64 = 496;
 /// The offset width of an entry that is sorted in memory, where it shares 64 bits with the hash.
 pub(super) const COLLECTED_OFFSET_BITS: u32 = 64 - HASH_BITS;
 
-pub(super) fn get_landing_slot(outcome: &Outcome) -> u64 {
-    match outcome.status {
-        OutcomeStatus::Submitted { .. } => outcome.slot,
-        OutcomeStatus::Refused { .. } => 0,
-    }
-}
-
 /// Collects the entries of up to `2^COLLECTED_OFFSET_BITS` consecutive sequence numbers in memory.
 #[derive(Default)]
 pub(super) struct EntryCollector {
     packed_entries: Vec<u64>,
-    highest_slot: u64,
 }
 
 impl EntryCollector {
     pub fn add_outcome(&mut self, offset: u64, outcome: &Outcome) {
         self.add_hash(offset, compute_index_hash(outcome.key));
-        self.highest_slot = self.highest_slot.max(get_landing_slot(outcome));
     }
 
     pub fn add_hash(&mut self, offset: u64, hash: u64) {
@@ -43,7 +34,7 @@ impl EntryCollector {
 
     pub fn write_run(mut self, layout: &Layout, segments: Range<u64>, pace: Pace) -> Result<Run> {
         self.packed_entries.sort_unstable();
-        write_run(layout, segments, self.packed_entries.len() as u64, self.highest_slot, pace, |builder| {
+        write_run(layout, segments, self.packed_entries.len() as u64, pace, |builder| {
             self.packed_entries.iter().try_for_each(|packed| {
                 let offset = packed & ((1 << COLLECTED_OFFSET_BITS) - 1);
                 builder.add_entry(IndexEntry { hash: packed >> COLLECTED_OFFSET_BITS, offset })
@@ -63,8 +54,7 @@ pub(super) fn merge_runs(layout: &Layout, runs: &[&Run], dropped_counts: &[u32],
     };
     let retained_sets: Vec<_> = segments.clone().zip(dropped_counts).map(open_retained_set).collect();
     let entry_count = count_retained(layout, dropped_counts);
-    let highest_slot = runs.iter().map(|run| run.header.highest_slot).max().unwrap_or(0);
-    write_run(layout, segments, entry_count, highest_slot, pace, |builder| {
+    write_run(layout, segments, entry_count, pace, |builder| {
         const END: IndexEntry = IndexEntry { hash: u64::MAX, offset: 0 };
         let mut cursors: Vec<_> = runs.iter().map(|run| RunCursor::new(run)).collect();
         let mut heads = Vec::new();
@@ -96,7 +86,6 @@ fn write_run(
     layout: &Layout,
     segments: Range<u64>,
     max_entry_count: u64,
-    highest_slot: u64,
     pace: Pace,
     add_entries: impl FnOnce(&mut RunBuilder) -> Result<()>,
 ) -> Result<Run> {
@@ -109,7 +98,6 @@ fn write_run(
         home_page_count: max_entry_count.div_ceil(ENTRIES_PER_HOME_PAGE).max(min_page_count),
         page_count: 0,
         filter_block_count: filter::compute_block_count(max_entry_count),
-        highest_slot,
         filter_checksum: 0,
     };
     let path = layout.get_run_path(&segments);
@@ -186,7 +174,7 @@ mod tests {
         let max_hash = (1 << HASH_BITS) - 1;
         let groups = [(0, 4000), (1 << 32, 1), (3 << 32, 1), (1 << 39, 1), (max_hash - 1, 511), (max_hash, 1200)];
         let to_offset = |index: u64| u64::from(u32::MAX) - index;
-        let run = write_run(&layout, 0..1 << 14, 6000, 0, Pace::Unlimited, |builder| {
+        let run = write_run(&layout, 0..1 << 14, 6000, Pace::Unlimited, |builder| {
             let mut entries = groups.iter().flat_map(|&(hash, count)| (0..count).map(move |index| (hash, index)));
             entries.try_for_each(|(hash, index)| builder.add_entry(IndexEntry { hash, offset: to_offset(index) }))
         })

@@ -14,6 +14,7 @@ const MAX_READ_COUNT: usize = 32_768;
 impl OutcomeStore {
     /// Returns up to `limit` of the outcomes with `sequences` that match `filter`, and may block on the disk. A short page,
     /// or with a filter an empty one, is not the end: that is where `next_sequence` reaches the end of `sequences`.
+    /// It reports only the damage among the first `limit` sequence numbers, and ends before any later one.
     pub fn search(&self, sequences: Range<u64>, limit: usize, filter: &OutcomeFilter) -> Result<ScanPage> {
         let (layout, end_sequence) = (&self.shared.layout, sequences.end.min(self.get_count()));
         let mut page = ScanPage { outcomes: Vec::new(), next_sequence: sequences.start };
@@ -32,7 +33,10 @@ impl OutcomeStore {
             let segment_end = (layout.split_sequence(page.next_sequence).0 + 1) * layout.segment_capacity;
             // The pieces grow while few outcomes match.
             let count = limit.max(read_count).min((segment_end.min(end_sequence) - page.next_sequence) as usize);
-            let piece = self.scan(page.next_sequence, count)?;
+            let piece = match self.scan(page.next_sequence, count) {
+                Err(error) if error.is_corrupt() && page.next_sequence > sequences.start => break,
+                result => result?,
+            };
             let mut matches = piece.outcomes.into_iter().filter(|(_, outcome)| filter.matches_outcome(outcome));
             page.outcomes.extend(matches.by_ref().take(limit - page.outcomes.len()));
             page.next_sequence = matches.next().map_or(piece.next_sequence, |(sequence, _)| sequence);

@@ -29,7 +29,7 @@ pub fn open_store(path: &Path) -> Result<OutcomeStore, StorageError> {
     OutcomeStore::open_with_options(&open_directory(path), create_store_options())
 }
 
-/// Returns an outcome pinned at slot `index`. It has slot `index + 1`, and every fifth is a refusal.
+/// Returns an outcome pinned at slot `index`. It has that slot too, and every fifth is a refusal.
 pub fn create_outcome(index: u64) -> Outcome {
     let template = create_preloaded_outcome(index);
     let status = match index % 5 {
@@ -42,7 +42,7 @@ pub fn create_outcome(index: u64) -> Outcome {
         metadata: RequestMetadata::new(&to_preloaded_intent_id(index), Some(&"é".repeat(index as usize % 33)), None),
         ..OutcomeDetails::default()
     };
-    Outcome { status, slot: index + 1, pinned_slot: Some(index), details, ..template }
+    Outcome { status, slot: index, pinned_slot: Some(index), details, ..template }
 }
 
 pub fn insert_outcomes(store: &OutcomeStore, indexes: std::ops::Range<u64>) {

@@ -62,6 +62,7 @@ fn waiters_of_finished_intents_do_not_accumulate_while_no_slot_or_block_arrives(
                 voters: ExecutorSet::EMPTY,
                 is_slot_bound: false,
                 details: OutcomeDetails::default(),
+                is_provisional: false,
             });
             shard.handle_message(1, Message::Outcome { outcome, is_synced: true, is_ingress: false });
             shard.handle_synced(shard.effects.log_sequence);

@@ -122,6 +122,7 @@ impl Candidate {
         if let Some(built) = self.get_transaction().filter(|built| built.signature == signature) {
             (details.fee_payer, details.execution.fee_lamports) = (Some(built.fee_payer), Some(built.fee_lamports));
             details.charge = Some(built.charge.clone());
+            outcome.is_provisional = voters.is_empty();
         }
         outcome
     }

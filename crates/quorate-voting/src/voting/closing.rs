@@ -66,8 +66,9 @@ impl Closing {
             return Some(MemberState::Accepted(proposal.clone()));
         }
         self.draft.take_if(|draft| draft.0 != shared.view_id);
-        let block = shared.followed_block.max(shared.membership.epoch_time).max(state.earliest_block);
-        // A start can skip to a slot whose timestamp it lacks. No export by time would hold a refusal with that block.
+        let min_block = shared.membership.epoch_time.max(shared.membership.final_block);
+        let block = shared.followed_block.max(min_block).max(state.earliest_block);
+        // The first start of a cluster has no block until it has followed one. No export by time would hold a refusal with that block.
         if self.draft.is_none() && block.time_ms > 0 {
             self.draft = Some((shared.view_id, RefusalValue { reason, block, request: state.request.clone() }));
         }

@@ -24,7 +24,7 @@ use quorate_types::{
     Answer, BlockTime, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, TokenId,
     prefetch_value,
 };
-use quorate_wire::{CloseQuery, Message, UnfinishedIntent, VoteCheck};
+use quorate_wire::{CloseQuery, Message, RequestSummary, UnfinishedIntent, VoteCheck};
 
 use self::build_plan::BuildPlan;
 pub(super) use self::candidates::Candidate;
@@ -346,29 +346,20 @@ impl Voting {
         let reported =
             report.and_then(|report| Some((self.candidates.find_by_tag(report.request_tag)?, report.voters)));
         if let Some((landed, voters)) = certified.or(reported) {
-            outcome.merge(&landed.to_outcome(signature, block, voters));
+            let mut own = landed.to_outcome(signature, block, voters);
+            if report.is_some_and(|report| !report.has_charge) {
+                own.details.charge.get_or_insert_default();
+            }
+            own.is_provisional = own.details.charge.is_none();
+            outcome.merge(&own);
         }
-        if report.is_some_and(|report| !report.has_charge) {
-            outcome.details.charge.get_or_insert_default();
-        }
+        // Only a certificate tells a request from an equal one with another token, so these leave the outcome provisional.
         let has_signature =
             |candidate: &&Candidate| candidate.get_transaction().is_some_and(|built| built.signature == signature);
-        let mut own = Outcome::from_landing(outcome.key, signature, block);
-        // Only a certificate tells a request from an equal one with another token. A start has copied a voter of every
-        // certificate, so a request without a rival is the certified one.
-        let is_attributed = if let Some(built) = self.candidates.as_slice().iter().find(has_signature) {
-            own = built.to_outcome(signature, block, ExecutorSet::EMPTY);
-            false
-        } else {
-            let requests = self.candidates.list_summaries();
-            let Some(logged) = requests.iter().find(|request| request.has_landed(outcome)) else { return };
-            logged.complete_outcome(&mut own);
-            !requests.iter().any(|request| request.is_rival_of(logged))
-        };
-        if !is_attributed {
-            (own.details.token, own.details.metadata) = Default::default();
+        match self.candidates.as_slice().iter().find(has_signature) {
+            Some(built) => _ = outcome.merge(&built.to_outcome(signature, block, ExecutorSet::EMPTY)),
+            None => RequestSummary::complete_outcome(&self.candidates.list_summaries(), outcome),
         }
-        outcome.merge(&own);
     }
 
     /// Returns whether this executor built the request that has landed in other bytes.

@@ -1,6 +1,8 @@
 //! The outcome store of an executor.
 
-use quorate_types::{IntentKey, Outcome, Slot};
+use std::ops::Range;
+
+use quorate_types::{IntentKey, Outcome, OutcomeFilter, Slot};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "a look-up must not allocate")]
@@ -16,8 +18,6 @@ pub struct StoreStatus {
     /// The next sequence number.
     pub outcome_count: u64,
     pub synced_count: u64,
-    /// At least the highest slot in which one of the synced outcomes landed.
-    pub highest_slot: Slot,
 }
 
 /// A read has met a record that fails its checksum. `Node::run_repairs` replaces it.
@@ -45,14 +45,20 @@ pub trait Store {
 
     fn read_outcome(&self, key: IntentKey) -> impl Future<Output = Result<Option<Outcome>, Damaged>>;
 
-    /// Returns those of `keys` that are neither known nor quarantined.
+    /// Returns those of `keys` that are neither known nor quarantined, in their order.
     fn list_unknown_keys(&self, keys: Vec<IntentKey>) -> impl Future<Output = Vec<IntentKey>>;
 
     /// Adds the outcomes whose keys are neither known nor quarantined, and returns their number.
     fn import_outcomes(&self, outcomes: &[Outcome]) -> impl Future<Output = usize>;
 
-    /// Returns the outcomes of up to `limit` sequence numbers from `sequence`, and the number that follows them.
-    fn scan_outcomes(&self, sequence: u64, limit: usize) -> impl Future<Output = Result<(Vec<Outcome>, u64), Damaged>>;
+    /// Returns up to `limit` of the outcomes with `sequences` that match `filter`, and the sequence number at which the search
+    /// continues. It fails only if one of the first `limit` records is damaged.
+    fn search_outcomes(
+        &self,
+        sequences: Range<u64>,
+        limit: usize,
+        filter: &OutcomeFilter,
+    ) -> impl Future<Output = Result<(Vec<Outcome>, u64), Damaged>>;
 
     /// Durably [merges](Outcome::merge) each of `replicas` into the stored outcome of its key. Returns false if it cannot yet.
     fn complete_outcomes(&self, replicas: &[Outcome]) -> impl Future<Output = bool>;
@@ -78,5 +84,6 @@ pub trait StoreRepair {
     fn read_by_hash(&self, hash: u64) -> impl Future<Output = Result<Vec<Outcome>, Damaged>>;
 
     /// Durably replaces the damaged records that have the hashes of `outcomes`, and drops those with `dropped_hashes`.
+    /// An outcome that matches no damaged record is imported.
     fn repair_outcomes(&self, outcomes: &[Outcome], dropped_hashes: &[u64]) -> impl Future<Output = ()>;
 }

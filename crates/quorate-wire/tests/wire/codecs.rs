@@ -24,6 +24,7 @@ fn generate_outcome() -> impl Strategy<Value = Outcome> {
         voters: ExecutorSet(voters),
         is_slot_bound,
         details: Default::default(),
+        is_provisional: false,
     })
 }
 

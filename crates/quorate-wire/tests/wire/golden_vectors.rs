@@ -8,13 +8,15 @@ use quorate_rules::{
 };
 use quorate_types::{
     ActionHash, BlockTime, CapId, Charge, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome,
-    OutcomeDetails, OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Signature, TokenId,
+    OutcomeDetails, OutcomeFilter, OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Signature,
+    TokenId,
 };
 use quorate_wire::{
-    AccountId, AccountPage, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Claim, ClaimedRange, CloseQuery,
-    EpochStatus, Frame, HeaderCodec, Heartbeat, HeartbeatExtension, IntentTerms, LandedSum, LandingReport, LogRecord,
-    Message, PersistentState, Phase, RequestSummary, Reservation, SpendingRecord, SpendingReport, SpentUnits,
-    StopHistory, StopStatus, StorePosition, SumPosition, VoteCheck, decode_frame, encode_value,
+    AccountId, AccountPage, CatchUpReply, CatchUpRequest, Claim, ClaimedRange, CloseQuery, Coverage, EpochStatus,
+    Frame, HeaderCodec, Heartbeat, HeartbeatExtension, IntentTerms, LandedSum, LandingReport, LogRecord, Message,
+    PersistentState, Phase, RequestSummary, Reservation, Selection, SpendingRecord, SpendingReport, SpentUnits,
+    StopHistory, StopStatus, StorePosition, SumPosition, TransferReply, TransferRequest, VoteCheck, decode_frame,
+    encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -32,6 +34,10 @@ const EPOCH: Epoch = Epoch {
     block: BlockTime { slot: 297, time_ms: DEADLINE_MS },
 };
 const EPOCHS: EpochKnowledge = EpochKnowledge { current: EPOCH, candidate: Some(EPOCH) };
+
+fn create_block(slot: u64) -> BlockTime {
+    BlockTime { slot, time_ms: DEADLINE_MS + slot }
+}
 
 fn create_stop_history() -> StopHistory {
     let mut stops = StopHistory::default();
@@ -62,6 +68,7 @@ fn create_outcome() -> Outcome {
             metadata: RequestMetadata::new("id", Some("label"), Some("rebalance")),
             charge: Some(Default::default()),
         },
+        is_provisional: false,
     }
 }
 
@@ -168,8 +175,6 @@ pub fn list_frames() -> Vec<Frame> {
         silent: ExecutorSet(0b10),
         stopped: ExecutorSet(4),
         epoch: EpochStatus { number: 9, is_synced: true, followed_slot: 298, final_slot: 299 },
-        outcome_count: 10,
-        highest_outcome_slot: 11,
         ledger_id: 23,
         extension: Some(HeartbeatExtension {
             stop: Some(StopStatus { id: 26, expiry_slot: Some(308) }),
@@ -208,8 +213,9 @@ pub fn list_frames() -> Vec<Frame> {
 fn list_log_records() -> Vec<LogRecord> {
     let progress = PersistentState {
         incarnations: INCARNATIONS,
-        starts: vec![STORE_POSITION],
-        followed_slot: 299,
+        chosen_incarnation: INCARNATION,
+        final_block: create_block(300),
+        coverage: Coverage { followed: create_block(299), verified: create_block(298), checkpoint: create_block(297) },
         outcome_count: 16,
         retention_watermark: 17,
         ..PersistentState::from_init()
@@ -258,13 +264,7 @@ fn encodings_match_the_golden_vectors() {
         assert_eq!(decode_frame(&mut &bytes[..], 5), Ok(frame));
         encodings.push(("frame", bytes));
     }
-    let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
-    let progress = PersistentState {
-        checkpoint: Some(checkpoint),
-        epochs: EPOCHS,
-        stops: create_stop_history(),
-        ..PersistentState::default()
-    };
+    let progress = PersistentState { epochs: EPOCHS, stops: create_stop_history(), ..PersistentState::default() };
     for record in list_log_records().into_iter().chain([LogRecord::PersistentState(Box::new(progress))]) {
         let bytes = collect_bytes(|bytes| record.encode(quorate_wire::ClusterVersion::NEWEST, bytes));
         assert_eq!(LogRecord::decode(&bytes), Ok(record));
@@ -273,26 +273,23 @@ fn encodings_match_the_golden_vectors() {
     let mut codec = HeaderCodec::new(&INCARNATIONS);
     let full_header = collect_bytes(|bytes| codec.encode_header(1, bytes));
     codec.decode_header(1, &mut &full_header[..]).unwrap();
-    let request = CatchUpRequest {
-        incarnations: INCARNATIONS,
-        epochs: EPOCHS,
-        position: STORE_POSITION,
-        scope: CatchUpScope::Outcomes,
-        followed_slot: 7,
+    let request = TransferRequest {
+        sender: CatchUpRequest { incarnations: INCARNATIONS, epochs: EPOCHS },
+        selection: Selection::State { filter: OutcomeFilter::default(), verified_slot: 7, position: STORE_POSITION },
         retention_watermark: 3,
     };
-    let reply = CatchUpReply {
+    let status = CatchUpReply {
         document: quorate_rules::DocumentId { version: 300, hash: [9; 8] },
         incarnations: INCARNATIONS,
         phase: Phase::Recovering,
         epochs: EPOCHS,
         copied_number: Some(4),
-        verified_slot: 298,
-        followed_slot: 299,
+        followed: create_block(299),
+        verified: create_block(298),
         retention_watermark: 17,
-        refusal_positions: [STORE_POSITION; 7],
         stops: create_stop_history(),
     };
+    let reply = TransferReply { status, settled_hashes: vec![18], is_witness: true };
     let (request_hash, action_hash) = create_request().compute_hashes();
     encodings.extend([
         ("full_header", full_header),

@@ -17,6 +17,7 @@ mod outcomes;
 mod output;
 mod recover;
 mod replace;
+mod report;
 mod settle;
 mod status;
 mod stop;
@@ -48,6 +49,8 @@ pub enum Command {
     /// Exports outcomes as JSON lines or CSV. Exits with 3 if the export may be incomplete, and with 4 if an id of
     /// --ids has no outcome.
     Outcomes(outcomes::Arguments),
+    /// Sums the outcomes of a period by token, strategy or label. Exits with 3 if the sums may be incomplete.
+    Report(report::Arguments),
     /// Applies the emergency stop on all executors, and waits until nothing can land. Exits with 3 if that takes too long.
     Stop(stop::Arguments),
     /// Lifts the emergency stop on all executors. Exits with 3 if only a majority confirmed.
@@ -92,6 +95,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::Outcomes(arguments) => outcomes::run(arguments),
+            Self::Report(arguments) => report::run(arguments),
             Self::Stop(arguments) => stop::run_stop(arguments),
             Self::Resume(arguments) => stop::run_resume(arguments),
             Self::Recover(arguments) => recover::run(arguments),

@@ -3,13 +3,10 @@
 mod alarms;
 mod explanation;
 mod export;
-mod export_copies;
-mod export_pages;
-mod export_refills;
 mod export_source;
-mod export_unlisted;
 mod status;
 mod stop;
+mod summary;
 
 use std::fmt;
 use std::io::Write;
@@ -18,13 +15,12 @@ use std::time::Duration;
 pub use alarms::ClearReport;
 pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote};
 pub use export::{ExportFormat, OutcomeWriter};
-pub(crate) use export_pages::ComparedPages;
-pub use export_source::ExportSource;
-pub(crate) use export_unlisted::check_unlisted_outcomes;
+pub use export_source::{ExportFilter, ExportSource};
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;
 pub use stop::{StopCommand, StopReport};
+pub use summary::{GroupKey, OutcomeSummary};
 
 use quorate_client::ExecutorClient;
 

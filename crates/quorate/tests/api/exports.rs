@@ -1,15 +1,38 @@
 //! `quorate outcomes` is complete and right, or it fails and says what is missing.
 
+use std::process::{Child, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
 use serde_json::Value;
 
-use crate::cluster::{TIMEOUT, TestCluster, create_intent, wait_until};
+use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};
+
+fn spawn_export(cluster: &TestCluster, executor: usize, arguments: &[&str]) -> Child {
+    let name = &cluster.description.executors[executor].name;
+    cluster.spawn_command(&[&["outcomes", "--executor", name], arguments].concat(), Stdio::piped())
+}
+
+/// Returns the rows of a complete export, in the order of their keys.
+fn read_export(process: Child) -> Vec<Value> {
+    let output = process.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
+    let mut rows: Vec<Value> =
+        serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect();
+    rows.sort_by_key(|row| row["intent_key"].to_string());
+    rows
+}
+
+async fn get_status_field(cluster: &TestCluster, executor: usize, field: &str) -> u64 {
+    cluster.get(executor, "/v1/status").await.1[field].as_u64().unwrap()
+}
 
 #[tokio::test]
 async fn outcomes_are_exported_by_period_token_and_id() {
     let cluster = TestCluster::start().await;
-    let first = cluster.submit(0, &create_intent("=first", 1)).await;
+    let first = cluster.submit(0, &Intent { label: Some("desk 7".into()), ..create_intent("=first", 1) }).await;
     let export = |arguments: &[&str]| {
         let (exit_code, text) = cluster.run_command(&[&["outcomes"], arguments].concat());
         assert_eq!(exit_code, 0, "{text}");
@@ -19,9 +42,12 @@ async fn outcomes_are_exported_by_period_token_and_id() {
     assert_eq!((&row["signature"], &row["fee_lamports"]), (&first["signature"], &first["fee_lamports"]));
     assert!(row["fee_lamports"].as_u64().unwrap() >= 5_000, "{row}");
     assert_eq!(row["fee_payer"], cluster.description.fee_payer);
+    assert_eq!([&row["intent_id"], &row["label"], &row["strategy"]], ["=first", "desk 7", "liquidation"]);
     let (token, boundary_ms) = (row["token"].as_str().unwrap(), (row["time_ms"].as_u64().unwrap() + 1).to_string());
 
-    let late = quorate_api::Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 2) };
+    // A refusal may have the slot of the newest followed block.
+    wait_until(async || get_status_field(&cluster, 0, "checkpoint_slot").await > row["slot"].as_u64().unwrap()).await;
+    let late = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 2) };
     cluster.submit(0, &late).await;
     let cases = [
         (vec!["--until", &boundary_ms], vec!["submitted"]),
@@ -31,11 +57,15 @@ async fn outcomes_are_exported_by_period_token_and_id() {
     for (arguments, expected) in cases {
         assert_eq!(export(&arguments).iter().map(|row| row["status"].clone()).collect::<Vec<_>>(), expected);
     }
-    for executor in &cluster.description.executors {
-        let rows = export(&["--executor", &executor.name]);
-        let actual = ["token", "fee_payer", "fee_lamports"].map(|key| &rows[0][key]);
-        assert_eq!(actual, ["token", "fee_payer", "fee_lamports"].map(|key| &row[key]), "executor={}", executor.name);
-    }
+    let (exit_code, text) = cluster.run_command(&["outcomes", "--until", "2200-01-01"]);
+    assert!(exit_code == 3 && text.matches("intent_key").count() == 2 && text.contains("checkpoint"), "{text}");
+    let (exit_code, report) = cluster.run_json_command(&["report", "--by", "label"]);
+    let [unlabelled, labelled] = [0, 1].map(|index| &report["groups"][index]);
+    assert_eq!((exit_code, &unlabelled["name"], &unlabelled["refused_count"]), (0, &Value::Null, &1.into()));
+    assert_eq!([&labelled["name"], &labelled["fee_lamports"]], [&row["label"], &row["fee_lamports"]]);
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let (exit_code, text) = cluster.run_command_into(&["outcomes"], closed_pipe);
+    assert!(exit_code == 3 && text.contains("closed the pipe"), "{text}");
 
     let isolated_name = &cluster.description.executors[0].name;
     let fault_id = cluster.apply_fault(FaultKind::Partition { one_way: false }, isolated_name);
@@ -43,7 +73,9 @@ async fn outcomes_are_exported_by_period_token_and_id() {
     let unseen = cluster.submit(1, &create_intent("unseen", 3)).await;
     assert_eq!(export(&[]).len(), 3);
     wait_until(async || cluster.get(0, "/v1/outcomes?wait_ms=0").await.1["position"] == 3).await;
-    assert!(cluster.get(0, "/v1/outcomes").await.1["outcomes"][2]["token"].is_null());
+    let block_row = &cluster.get(0, "/v1/outcomes").await.1["outcomes"][2];
+    assert_eq!((&block_row["token"], &block_row["is_provisional"]), (&Value::Null, &true.into()));
+    assert_eq!(cluster.get(0, &format!("/v1/outcomes?token={token}")).await.1["position"], 2);
     cluster.cluster.undo_fault(fault_id).unwrap();
     wait_until(async || cluster.run_command(&["outcomes", "--executor", isolated_name]).0 == 0).await;
     let rows = export(&["--executor", isolated_name, "--token", token]);
@@ -63,6 +95,96 @@ async fn outcomes_are_exported_by_period_token_and_id() {
 
     assert_eq!(cluster.post(1, "/v1/settlements/settled?wait_ms=30000").await.1["reason"], "not_started");
     assert_eq!(export(&["--token", token]).last().unwrap()["reason"], "not_started");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_executor_exports_equal_rows_after_all_disks_were_replaced_under_load() {
+    const BOUND_COUNT: u64 = 1_000;
+    let cluster = TestCluster::start().await;
+    let (client, is_finished) =
+        (std::sync::Arc::new(cluster.connect(0).await), std::sync::Arc::new(AtomicBool::new(false)));
+    let load = tokio::spawn({
+        let is_finished = is_finished.clone();
+        async move {
+            let mut answers = Vec::new();
+            for number in (0..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                let triggered_at_ms = (number % 3 == 0).then_some(1_700_000_000_000);
+                let intent = Intent { triggered_at_ms, ..create_intent(&number.to_string(), number % 100) };
+                let client = client.clone();
+                answers.push(tokio::spawn(async move { client.submit(&intent).await.is_ok() }));
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            futures::future::try_join_all(answers).await.unwrap()
+        }
+    });
+    for executor in &cluster.description.executors {
+        cluster.cluster.undo_fault(cluster.apply_fault(FaultKind::Wipe, &executor.name)).unwrap();
+        cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    }
+    is_finished.store(true, Ordering::Relaxed);
+    let are_answered = load.await.unwrap();
+
+    let rows = read_export(spawn_export(&cluster, 0, &[]));
+    for number in (0..are_answered.len()).filter(|&number| are_answered[number]) {
+        let intent_id = number.to_string();
+        assert!(rows.iter().any(|row| row["intent_id"] == intent_id), "no row of intent_id={intent_id}");
+    }
+    assert!(["submitted", "refused"].iter().all(|status| rows.iter().any(|row| row["status"] == *status)));
+    let get_time_ms = |row: &Value| row["time_ms"].as_u64().unwrap();
+    let (first_ms, last_ms) =
+        (rows.iter().map(get_time_ms).min().unwrap(), rows.iter().map(get_time_ms).max().unwrap());
+    // Every second bound is the time of a row, and the others are anywhere.
+    let draw_bound_ms = |number: u64| {
+        let random = u64::from_le_bytes(
+            quorate_types::IntentKey::from_intent_id(&number.to_string()).0[..8].try_into().unwrap(),
+        );
+        match number % 2 {
+            0 => get_time_ms(&rows[random as usize % rows.len()]),
+            _ => first_ms + random % (last_ms + 1 - first_ms),
+        }
+    };
+    for number in (0..BOUND_COUNT).step_by(2) {
+        let bounds_ms = [draw_bound_ms(number), draw_bound_ms(number + 1)];
+        let period_ms =
+            bounds_ms[0].min(bounds_ms[1])..bounds_ms[0].max(bounds_ms[1]).max(bounds_ms[0].min(bounds_ms[1]) + 1);
+        let expected = Vec::from_iter(rows.iter().filter(|row| period_ms.contains(&get_time_ms(row))).cloned());
+        let arguments = ["--since", &period_ms.start.to_string(), "--until", &period_ms.end.to_string()];
+        // Each period is read from one executor in turn, and every tenth from all.
+        let executors =
+            (0..EXECUTOR_COUNT).filter(|&index| number % 20 == 0 || index == number as usize / 2 % EXECUTOR_COUNT);
+        for (executor, process) in
+            Vec::from_iter(executors.map(|index| (index, spawn_export(&cluster, index, &arguments))))
+        {
+            assert!(read_export(process) == expected, "executor={executor}, period_ms={period_ms:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn executor_that_was_isolated_past_the_retention_filters_exactly() {
+    let cluster = TestCluster::start_with(|options| {
+        options.settings.slot_bound_retention_slots = Some(options.settings.lifetime_slots + 1);
+    })
+    .await;
+    let fault_id = cluster.apply_fault(FaultKind::Partition { one_way: false }, &cluster.description.executors[0].name);
+    let slot = get_status_field(&cluster, 1, "pin_slot").await;
+    let bound_id = format!("@{slot}:expired");
+    for intent in [create_intent(&bound_id, 1), create_intent("kept", 2)] {
+        assert_eq!(cluster.submit(1, &intent).await["status"], "submitted");
+    }
+    let token = cluster.get(1, "/v1/outcomes").await.1["outcomes"][0]["token"].as_str().unwrap().to_owned();
+    wait_until(async || get_status_field(&cluster, 0, "outcome_count").await == 2).await;
+    let (_, page) = cluster.get(0, &format!("/v1/outcomes?token={token}")).await;
+    assert_eq!(page["position"], 0, "{page}");
+    let target = format!("/v1/intents/@{}:unused", slot + 40);
+    wait_until(async || cluster.get(1, &target).await.0 == 410).await;
+
+    cluster.cluster.undo_fault(fault_id).unwrap();
+    wait_until(async || cluster.get(0, "/v1/outcomes?token=other").await.1["position"] == 2).await;
+    assert_eq!(cluster.get(0, "/v1/outcomes?token=other").await.1["outcomes"], serde_json::json!([]));
+    let (_, page) = cluster.get(0, &format!("/v1/outcomes?token={token}")).await;
+    assert_eq!([0, 1].map(|index| &page["outcomes"][index]["intent_id"]), [&bound_id, "kept"], "{page}");
+    assert_eq!(get_status_field(&cluster, 0, "alarm_count").await, 0);
 }
 
 #[tokio::test]
@@ -92,7 +214,7 @@ async fn executor_without_the_ledger_or_the_requests_gives_no_wrong_export() {
     let name = &cluster.description.executors[0].name;
     let fault_id = cluster.apply_fault(FaultKind::LedgerPartition, name);
     let (exit_code, text) = cluster.run_command(&["outcomes", "--executor", name]);
-    assert!(exit_code == 3 && text.contains("it lacks the landings after slot"), "{text}");
+    assert!(exit_code == 3 && text.contains("it may lack outcomes from its checkpoint on"), "{text}");
     cluster.cluster.undo_fault(fault_id).unwrap();
 
     let fault_id = cluster.apply_fault(FaultKind::Partition { one_way: false }, name);
@@ -106,7 +228,7 @@ async fn executor_without_the_ledger_or_the_requests_gives_no_wrong_export() {
     cluster.cluster.undo_fault(fault_id).unwrap();
     let token = cluster.get(0, "/v1/status").await.1["token_names"][0].clone();
     let (exit_code, text) = cluster.run_command(&["outcomes", "--token", token.as_str().unwrap()]);
-    assert!(exit_code == 3 && text.contains("knows the token of 1 landings") && !text.contains('{'), "{text}");
+    assert!(exit_code == 3 && text.contains("it reaches no quorum") && !text.contains('{'), "{text}");
 }
 
 #[tokio::test]
@@ -138,7 +260,7 @@ async fn retention_starts_at_the_final_block_and_an_export_reports_it() {
 }
 
 #[tokio::test]
-async fn stalled_disk_delays_an_export_only_for_a_timeout() {
+async fn stalled_disk_does_not_fail_an_export() {
     let cluster = TestCluster::start_with(|options| options.load_shim = true).await;
     cluster.apply_fault(FaultKind::SlowDisk { delay_ms: 600_000.0 }, &cluster.description.executors[3].name);
     assert_eq!(cluster.submit(0, &create_intent("unsynced", 1)).await["status"], "submitted");

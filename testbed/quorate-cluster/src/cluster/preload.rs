@@ -5,8 +5,8 @@ use quorate_config::ExecutorConfig;
 use quorate_storage::{
     DataDirectory, Log, LogListener, RecordBatch, StorageError, Ticket, create_preloaded_outcome, preload,
 };
-use quorate_types::MAX_EXECUTOR_COUNT;
-use quorate_wire::{LogRecord, PersistentState, StorePosition};
+use quorate_types::BlockTime;
+use quorate_wire::{Coverage, LogRecord, PersistentState};
 
 /// The intents have the ids that `quorate_storage::to_preloaded_intent_id` gives for `0..intent_count`.
 pub fn preload_intents(configs: &[ExecutorConfig], intent_count: u64) -> Result<()> {
@@ -21,10 +21,8 @@ pub fn preload_intents(configs: &[ExecutorConfig], intent_count: u64) -> Result<
 /// Logs what executors know after they have finished the intents together. Otherwise the first recovery would copy
 /// every outcome from each peer.
 fn record_shared_history(directory: &DataDirectory, outcome_count: u64) -> Result<()> {
-    let position = StorePosition { outcome_count, ..StorePosition::default() };
     let progress = PersistentState {
-        copy_positions: [position; MAX_EXECUTOR_COUNT],
-        starts: vec![position],
+        coverage: Coverage::from_block(BlockTime { slot: create_preloaded_outcome(0).slot, time_ms: 0 }),
         outcome_count,
         ..PersistentState::from_init()
     };

@@ -1,9 +1,9 @@
 //! A data directory: a log and an outcome store, each of which keeps only a prefix in a crash.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use quorate_types::{IntentKey, Outcome, Slot};
+use quorate_types::{IntentKey, Outcome, OutcomeFilter, Slot};
 use quorate_wire::{Damaged, LogRecord};
 use rand::Rng;
 
@@ -85,7 +85,8 @@ pub(crate) struct Store {
     pub outcomes: Vec<Outcome>,
     pub synced_count: usize,
     indexes: HashMap<IntentKey, usize>,
-    pub highest_slot: Slot,
+    /// Every key that was inserted, by its hash.
+    keys: BTreeSet<(u64, IntentKey)>,
     /// The sequence numbers of the damaged records, and whether a read has found each.
     pub damaged: BTreeMap<usize, bool>,
 }
@@ -107,7 +108,8 @@ impl Store {
     }
 
     pub fn read_by_hash(&mut self, hash: u64) -> Result<Vec<Outcome>, Damaged> {
-        let keys: Vec<_> = self.indexes.keys().copied().filter(|&key| hash_key(key) == hash).collect();
+        let keys: Vec<_> =
+            self.keys.range((hash, IntentKey([0; 16]))..(hash + 1, IntentKey([0; 16]))).map(|&(_, key)| key).collect();
         keys.into_iter().filter_map(|key| self.read_outcome(key).transpose()).collect()
     }
 
@@ -143,6 +145,7 @@ impl Store {
                 self.damaged.remove(&index);
             }
         }
+        outcomes.iter().for_each(|outcome| _ = self.insert_outcome(outcome.clone()));
     }
 
     pub fn complete_outcome(&mut self, copy: &Outcome) {
@@ -156,12 +159,32 @@ impl Store {
         if self.indexes.contains_key(&outcome.key) {
             return false;
         }
+        self.keys.insert((hash_key(outcome.key), outcome.key));
         self.indexes.insert(outcome.key, self.outcomes.len());
-        if outcome.get_signature().is_some() {
-            self.highest_slot = self.highest_slot.max(outcome.slot);
-        }
         self.outcomes.push(outcome);
         true
+    }
+
+    /// Like the process's store, it passes over the records at the start that were intact and did not match when they were
+    /// written, and then reads one page.
+    pub fn search_outcomes(
+        &mut self,
+        sequences: Range<u64>,
+        limit: usize,
+        filter: &OutcomeFilter,
+    ) -> Result<(Vec<Outcome>, u64), Damaged> {
+        let (start, end) = (sequences.start as usize, (sequences.end as usize).min(self.outcomes.len()));
+        let may_match =
+            |index: &usize| self.damaged.get(index) == Some(&true) || filter.matches_outcome(&self.outcomes[*index]);
+        let first_index = (start..end).find(may_match).unwrap_or(end);
+        let page = first_index..end.min(first_index.saturating_add(limit));
+        match self.verify_records(page.clone()) {
+            Err(Damaged) if first_index > start => return Ok((Vec::new(), first_index as u64)),
+            result => result?,
+        }
+        let mut outcomes = self.read_outcomes(page.clone());
+        outcomes.retain(|outcome| filter.matches_outcome(outcome));
+        Ok((outcomes, page.end.max(start) as u64))
     }
 
     /// Returns the intact outcomes with `sequences` that the retention has kept.
@@ -180,9 +203,8 @@ impl Store {
             return;
         }
         self.indexes.retain(|_, &mut index| {
-            let Outcome { is_slot_bound, pinned_slot, .. } = self.outcomes[index];
             let is_readable = index < self.synced_count && !self.damaged.contains_key(&index);
-            !is_readable || !is_slot_bound || pinned_slot.is_none_or(|slot| slot >= floor)
+            !is_readable || self.outcomes[index].is_retained(floor)
         });
     }
 

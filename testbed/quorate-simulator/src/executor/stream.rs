@@ -33,7 +33,7 @@ pub(crate) struct StreamOutput(Pipe, Option<CatchUpFrame>);
 impl StreamOutput {
     /// Schedules the frame's arrival after that of the earlier ones, unless the link is or was cut.
     pub fn send(self, environment: &mut Environment) {
-        if let Some(CatchUpFrame::Keys(keys) | CatchUpFrame::KeyPage(keys, _)) = &self.1 {
+        if let Some(CatchUpFrame::Offer { keys, .. }) = &self.1 {
             environment.history.listed_key_count += keys.len();
         }
         let pipe = &self.0;
@@ -74,10 +74,6 @@ impl Socket {
             Self { pipe: create_pipe(client, server, to_server), receiver: from_server },
             Self { pipe: create_pipe(server, client, to_client), receiver: from_client },
         )
-    }
-
-    pub fn get_peer_machine(&self) -> MachineIndex {
-        self.pipe.destination
     }
 }
 

@@ -9,13 +9,14 @@ use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
 use futures::{FutureExt, StreamExt};
 use quorate_node::{BlockEntry, Task};
-use quorate_types::{ExecutorIndex, Slot};
+use quorate_recovery::{run_audits, run_comparisons, serve_transfers, skip_blocks};
+use quorate_types::{ExecutorIndex, IntentKey, Slot};
 use quorate_wire::{CatchUpRequest, Clock};
 
 use super::driver::Output;
 use super::stream::{SimulatedStream, Socket};
 use super::{Input, Process, SimulatedNode};
-use crate::environment::{Environment, Event, to_executor_index};
+use crate::environment::{Environment, Event};
 use crate::transaction::FEE_PAYERS;
 
 async fn connect_to_peer(node: &SimulatedNode, peer: ExecutorIndex) -> io::Result<SimulatedStream> {
@@ -49,10 +50,19 @@ impl Process {
             self.spawn(async |node| node.run_spending_sums().await);
         }
         self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
-        if self.node.get_driver().get_machine().settings.completes_outcomes {
-            self.spawn(async |node| node.run_completions(async |peer| connect_to_peer(&node, peer).await).await);
+        if !self.node.get_driver().get_machine().settings.executors_without_audit.contains(self.index) {
+            self.spawn(async |node| {
+                let raise_alarm = |keys: &[IntentKey]| {
+                    keys.iter().for_each(|&key| node.get_driver().push_output(Output::ForeignLanding(key)));
+                };
+                run_audits(&*node, async |peer| connect_to_peer(&node, peer).await, raise_alarm).await
+            });
         }
-        self.spawn(async |node| node.run_landing_comparisons(async |peer| connect_to_peer(&node, peer).await).await);
+        for peer in self.node.get_cluster().peers.iter() {
+            self.spawn(async move |node| {
+                run_comparisons(&*node, peer, async || connect_to_peer(&node, peer).await).await
+            });
+        }
     }
 
     pub(super) fn open_connection(&self, environment: &mut Environment, peer: ExecutorIndex) -> Option<Socket> {
@@ -70,23 +80,15 @@ impl Process {
         self.spawn(async move |node| {
             let stream = socket.map(|socket| SimulatedStream(socket, node.get_driver().clone()));
             let stream = stream.ok_or(io::ErrorKind::HostUnreachable.into());
-            let connect = async |peer| connect_to_peer(&node, peer).await;
-            node.fetch_state(peer, request, stream, connect, |_| {}).await;
+            _ = node.fetch_state(peer, request, stream).await;
         });
     }
 
     pub(super) fn accept_connection(&self, socket: Socket) {
         self.spawn(async |node| {
-            let peer = to_executor_index(socket.get_peer_machine());
             let mut stream = SimulatedStream(socket, node.get_driver().clone());
             // The client sees an error as the end of the stream.
-            if node
-                .serve_catch_up(peer, &mut stream)
-                .await
-                .is_err_and(|error| error.kind() == io::ErrorKind::ResourceBusy)
-            {
-                node.get_driver().push_output(Output::Exit);
-            }
+            _ = serve_transfers(&*node, &mut stream).await;
             stream.close();
         });
     }
@@ -101,7 +103,7 @@ impl Process {
                 let Some((entries, records)) = entries else {
                     let connect = async |peer| connect_to_peer(&node, peer).await;
                     skipped_slot =
-                        node.skip_blocks(slot.max(skipped_slot + 1), &[], connect).await.unwrap_or(skipped_slot);
+                        skip_blocks(&*node, slot.max(skipped_slot + 1), &[], connect).await.unwrap_or(skipped_slot);
                     // The reports of the gap that have arrived meanwhile need no attempt of their own.
                     while Pin::new(&mut blocks).next_if(|block| block.1.is_none()).now_or_never().flatten().is_some() {}
                     continue;

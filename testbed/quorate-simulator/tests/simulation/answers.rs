@@ -97,8 +97,7 @@ fn refusal_reaches_an_executor_that_was_cut_off_although_every_holder_restarted(
     }
     assert_eq!(count_stored_outcomes(&world), [1, 1, 1, 1, 0]);
     world.undo_fault(partition);
-    world.run_for(2 * SECOND);
-    assert_eq!(count_stored_outcomes(&world), [1; 5]);
+    assert!(world.wait_until(TIMEOUT_US, |world| count_stored_outcomes(world) == [1; 5]));
 }
 
 #[test]

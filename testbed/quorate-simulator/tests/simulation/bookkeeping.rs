@@ -179,14 +179,15 @@ fn voter_that_overlooks_a_landing_and_restarts_counts_it_once() {
     world.fire_trigger(&create_capped_trigger(0, B));
     // B syncs a followed slot past the landing, and restarts before its comparison of landings can find that.
     let has_passed_landing = |world: &World| {
-        let followed_slot = world.find_tracker(B).unwrap().get_persistent_state().followed_slot;
+        let followed_slot = world.find_tracker(B).unwrap().get_persistent_state().coverage.followed.slot;
         world.get_history().ledger.landings.first().is_some_and(|landing| landing.slot <= followed_slot)
     };
+    assert!(world.wait_until(TIMEOUT_US, |world| find_voters(world).contains(B) && count_landings(world) == 1));
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([B]));
     assert!(world.wait_until(TIMEOUT_US, has_passed_landing));
     world.run_for(500 * MS);
     assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
     restart_executor(&mut world, B, FaultKind::Kill);
-    await_activation(&mut world, B);
     finish_run(&mut world);
     await_exact_usage(&mut world);
 }

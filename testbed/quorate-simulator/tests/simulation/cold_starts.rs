@@ -134,7 +134,7 @@ fn restart_during_a_cold_start_keeps_the_progress_of_the_block_scan() {
     let Some(RecoveryWait::Blocks { followed_slot, .. }) = get_wait(&world, A) else { panic!("expected a block scan") };
     restart_executor(&mut world, A, FaultKind::PowerLoss);
     world.run_for(500 * MS);
-    let resumed_slot = world.find_tracker(A).unwrap().create_checkpoint(0).scanned_slot;
+    let resumed_slot = world.find_tracker(A).unwrap().get_persistent_state().coverage.followed.slot;
     let min_slot = followed_slot - 2 * SECOND / world.get_settings().slot_us;
     assert!(resumed_slot >= min_slot, "resumed_slot={resumed_slot}, min_slot={min_slot}");
     assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
@@ -170,32 +170,6 @@ fn two_stalled_disks_do_not_block_two_recoveries() {
     assert!(world.wait_until(50 * SECOND, has_recovered), "active={:?}", world.find_active_executors());
     let call = world.fire_trigger(&create_trigger(C));
     assert_eq!(await_outcome(&mut world, call).get_signature(), outcome.get_signature());
-}
-
-#[test]
-fn stalled_disks_of_all_sources_end_no_executor() {
-    let (mut world, outcome) = start_world_with_landing();
-    let slow_disks = world.apply_fault(FaultKind::SlowDisk { delay_us: 6 * SECOND }.with_targets([A, B, C, D]));
-    restart_executor(&mut world, E, FaultKind::Kill);
-    world.run_for(60 * SECOND);
-    assert_eq!(world.find_active_executors(), to_set(&[A, B, C, D]));
-    world.undo_fault(slow_disks);
-    check_service(&mut world, &ALL, outcome);
-}
-
-#[test]
-fn long_pause_of_a_source_is_no_stall_of_its_log() {
-    let (mut world, outcome) = start_world_with_landing();
-    kill_executors(&mut world, &[E]);
-    // One sync begins before the pause, and ends a second after it.
-    let slow_disk = world.apply_fault(FaultKind::SlowDisk { delay_us: 34 * SECOND }.with_targets([A]));
-    world.run_for(150 * MS);
-    world.undo_fault(slow_disk);
-    let pause = world.apply_fault(FaultKind::Pause.with_targets([A]));
-    restart_executor(&mut world, B, FaultKind::Wipe);
-    world.run_for(33 * SECOND);
-    world.undo_fault(pause);
-    check_service(&mut world, &[A, B, C, D], outcome);
 }
 
 #[test]

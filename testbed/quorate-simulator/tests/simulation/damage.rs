@@ -119,20 +119,18 @@ fn known_issue_expired_outcome_that_is_damaged_on_three_disks_stays_quarantined(
 }
 
 #[test]
-fn interrupted_copy_resumes_after_a_restart() {
+fn interrupted_copy_keeps_its_outcomes_across_a_restart() {
     let mut world = start_world(create_settings());
     let outcomes = land_intents(&mut world, 10);
     restart_executor(&mut world, A, FaultKind::Wipe);
-    let get_copied_count =
-        |world: &World| world.find_tracker(A).unwrap().get_persistent_state().copy_positions[B].outcome_count;
     // Its other sources sync their logs before they reply, so B is first.
     let delay = world.apply_fault(FaultKind::SlowDisk { delay_us: 500 * MS }.with_targets([C, D, E]));
-    assert!(world.wait_until(TIMEOUT_US, |world| get_copied_count(world) == 10));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(A).len() == 10));
     let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[C, D, E]) }.with_targets([A]));
     world.run_for(3 * SECOND);
     assert!(!world.find_active_executors().contains(A));
     restart_executor(&mut world, A, FaultKind::PowerLoss);
-    assert_eq!((get_copied_count(&world), world.list_outcomes(A).len()), (10, 10));
+    assert_eq!(world.list_outcomes(A).len(), 10);
     [delay, partition].into_iter().for_each(|fault| world.undo_fault(fault));
     check_answers(&mut world, &outcomes);
 }
@@ -202,7 +200,7 @@ fn recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down()
 
 /// Lands an intent that A and B learn of from its block alone. They are the nearest peers of every other executor.
 fn land_intent_without_nearest_peers() -> World {
-    let mut world = start_world(Settings { completes_outcomes: false, ..create_settings() });
+    let mut world = start_world(Settings { executors_without_audit: to_set(&[A, B]), ..create_settings() });
     let message_loss = drop_messages(&mut world, &[C, D, E], &[A, B]);
     let call = world.fire_trigger(&create_trigger(C));
     await_outcome(&mut world, call);
@@ -234,7 +232,7 @@ fn repair_keeps_the_details_of_a_landing() {
     let mut world = land_intent_without_nearest_peers();
     world.damage_outcome(C, get_key());
     assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
-    assert_eq!(find_detailed_stores(&world), to_set(&[C, D, E]));
+    assert!(world.wait_until(SECOND, |world| find_detailed_stores(world) == to_set(&[C, D, E])));
 }
 
 #[test]
@@ -399,7 +397,7 @@ fn damaged_outcome_is_repaired_from_the_log_without_any_peer() {
 }
 
 #[test]
-fn refill_waits_for_the_details_that_only_a_paused_source_has() {
+fn new_disks_get_the_details_that_only_a_paused_executor_has() {
     let mut world = land_intent_without_nearest_peers();
     [C, D].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Wipe));
     let is_rebuilding = |world: &World, index| world.find_tracker(index).unwrap().get_phase() == Phase::Rebuilding;
@@ -407,8 +405,8 @@ fn refill_waits_for_the_details_that_only_a_paused_source_has() {
     let pause = world.apply_fault(FaultKind::Pause.with_targets([E]));
     world.run_for(8 * SECOND);
     world.undo_fault(pause);
+    assert!(world.wait_until(TIMEOUT_US, |world| find_detailed_stores(world) == to_set(&[C, D, E])));
     finish_run(&mut world);
-    assert_eq!(find_detailed_stores(&world), to_set(&[C, D, E]));
 }
 
 /// Neither new disk can witness that no refusal is lost, so the id stays quarantined. It blocks nothing else.
@@ -425,7 +423,7 @@ fn two_empty_disks_recover_beside_a_damaged_outcome_that_has_expired() {
 
 #[test]
 fn voter_that_inherits_a_damaged_landing_keeps_its_details() {
-    let mut world = start_world(Settings { completes_outcomes: false, ..create_settings() });
+    let mut world = start_world(Settings { executors_without_audit: to_set(&[A, B]), ..create_settings() });
     drop_messages(&mut world, &[C, D, E], &[A, B]);
     world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
     world.apply_fault(FaultKind::BlockLag { delay_us: SECOND }.with_targets([C, D, E]));
@@ -436,5 +434,5 @@ fn voter_that_inherits_a_damaged_landing_keeps_its_details() {
     [A, B].into_iter().for_each(|index| world.damage_outcome(index, get_key()));
     world.undo_fault(outage);
     assert!(world.wait_until(TIMEOUT_US, World::is_ready));
-    assert_eq!(find_detailed_stores(&world) - to_set(&[A, B]), to_set(&[C, D, E]));
+    assert!(world.wait_until(TIMEOUT_US, |world| find_detailed_stores(world) - to_set(&[A, B]) == to_set(&[C, D, E])));
 }

@@ -332,10 +332,8 @@ fn executor_that_is_refilling_its_disk_confirms_a_stop() {
     let call = world.fire_trigger(&create_trigger(A));
     await_outcome(&mut world, call);
     restart_executor(&mut world, E, FaultKind::Wipe);
-    let find_bulk_source = |world: &World| world.find_tracker(E)?.get_bulk_source();
-    assert!(world.wait_until(TIMEOUT_US, |world| find_bulk_source(world).is_some()));
-    // The other sources' lists of keys wait for the bulk.
-    world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets(find_bulk_source(&world)));
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([A, B]));
     stop_executors(&mut world, &[E]);
     assert!(!world.find_active_executors().contains(E));
 }

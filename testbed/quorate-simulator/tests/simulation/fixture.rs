@@ -26,6 +26,13 @@ pub fn create_settings() -> Settings {
 pub fn start_world(settings: Settings) -> World {
     let mut world = World::new(settings);
     world.await_quiescence().unwrap();
+    // The status of a cap is that of the verified block's period.
+    if world.get_settings().cap.is_some() {
+        let has_checkpoint = |world: &World, index| world.find_node_state(index).unwrap().checkpoint.slot > 0;
+        assert!(world.wait_until(TIMEOUT_US, |world| {
+            world.find_active_executors().iter().all(|index| has_checkpoint(world, index))
+        }));
+    }
     world
 }
 

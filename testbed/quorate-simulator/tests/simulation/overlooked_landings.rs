@@ -146,7 +146,9 @@ fn two_executors_get_past_a_gap_with_the_landings_of_three_peers() {
     // The other three could prove the refusal by themselves.
     let slot = world.find_node_state(C).unwrap().newest_slot;
     let has_passed_gap = |world: &World| {
-        [A, B].iter().all(|&index| world.find_tracker(index).unwrap().get_persistent_state().followed_slot > slot)
+        [A, B]
+            .iter()
+            .all(|&index| world.find_tracker(index).unwrap().get_persistent_state().coverage.followed.slot > slot)
     };
     assert!(world.wait_until(TIMEOUT_US, has_passed_gap));
     world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
@@ -225,9 +227,8 @@ fn landing_that_two_connected_executors_overlook_reaches_their_outcome_streams()
     world.apply_fault(FaultKind::OmittedLandings.with_targets([A, B]));
     let call = world.fire_trigger(&create_trigger(C));
     await_outcome(&mut world, call);
-    world.run_for(SECOND);
-    await_stored_landing(&mut world, A);
-    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(B).is_empty()));
+    assert!(world.wait_until(TIMEOUT_US, |world| [A, B].iter().all(|&index| !world.list_outcomes(index).is_empty())));
+    assert_eq!(get_intent(&world).overlooked_by, to_set(&[A, B]));
     finish_run(&mut world);
 }
 
@@ -253,7 +254,7 @@ fn restart_directly_after_an_omission_compares_its_range() {
     for (service_us, targets) in [(0, &[E][..]), (20 * SECOND, &[E]), (20 * SECOND, &ALL)] {
         let mut world = start_world(create_settings());
         world.run_for(service_us);
-        drop_messages(&mut world, &ALL, &[E]);
+        cut_from_peers(&mut world, E);
         world.apply_fault(FaultKind::OmittedLandings.with_targets([E]));
         world.fire_trigger(&create_trigger(A));
         assert!(world.wait_until(TIMEOUT_US, |world| get_intent(world).overlooked_by.contains(E)));
@@ -262,4 +263,19 @@ fn restart_directly_after_an_omission_compares_its_range() {
         world.apply_fault(FaultKind::Kill.with_targets(targets.iter().copied()));
         await_stored_landing(&mut world, E);
     }
+}
+
+#[test]
+fn checkpoint_waits_for_a_second_peer_while_the_first_overlooks_the_same_landing() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([D, E]));
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[A, B, C]) }.with_targets([D, E]));
+    let call = world.fire_trigger(&create_trigger(A));
+    let outcome = await_outcome(&mut world, call);
+    world.run_for(5 * SECOND);
+    let get_checkpoint_slot = |world: &World, index| world.find_node_state(index).unwrap().checkpoint.slot;
+    assert!(world.list_outcomes(E).is_empty() && get_checkpoint_slot(&world, E) <= outcome.slot);
+    assert!(get_checkpoint_slot(&world, A) > outcome.slot);
+    finish_run(&mut world);
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, E) > outcome.slot));
 }

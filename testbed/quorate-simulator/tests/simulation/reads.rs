@@ -27,6 +27,7 @@ fn create_landing(action_hash: Option<ActionHash>) -> Outcome {
         voters: action_hash.map_or(ExecutorSet::EMPTY, |_| to_set(&[B, C, D])),
         is_slot_bound: false,
         details: Default::default(),
+        is_provisional: action_hash.is_none(),
     }
 }
 

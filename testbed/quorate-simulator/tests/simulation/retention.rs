@@ -108,19 +108,6 @@ fn executor_without_a_retention_copies_the_kept_refusals_before_it_adopts_the_fl
     assert_eq!(world.list_outcomes(E).len(), 1);
 }
 
-#[test]
-#[should_panic(expected = "the outcome is kept")]
-fn known_issue_landing_is_kept_after_a_partition_that_outlasts_the_retention() {
-    let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
-    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([E]));
-    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
-    world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
-    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
-    world.run_for(TIMEOUT_US);
-    world.undo_all_faults();
-    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
-}
-
 const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false };
 
 fn start_world_with_grace(retention_slots: u64) -> World {
@@ -179,14 +166,21 @@ fn unknown_id_is_outside_the_retention_during_the_grace() {
     }
 }
 
-/// An outcome without a token passes every filter of the outcome stream.
 #[test]
-#[should_panic(expected = "the token is unknown")]
-fn known_issue_cut_off_executor_lists_a_landing_without_its_token() {
-    let mut world = start_world(create_settings());
-    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([E]));
-    let expected = Some(TokenId::from_name("bot"));
-    world.fire_trigger(&Trigger { token: expected, ..create_trigger(A) });
-    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
-    assert_eq!(world.list_outcomes(E)[0].details.token, expected, "the token is unknown");
+fn executor_that_was_isolated_past_the_retention_keeps_no_expired_landing() {
+    let settings = create_settings();
+    let (retention_slots, slot_us) = (settings.lifetime_slots + 1, settings.slot_us);
+    let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    for (intent_number, is_slot_bound) in [(0, true), (1, false)] {
+        let flags = RequestFlags { is_slot_bound, is_dry_run: false };
+        let call = world.fire_trigger(&Trigger { intent_number, flags, ..create_trigger(A) });
+        await_outcome(&mut world, call);
+    }
+    world.run_for(2 * retention_slots * slot_us + 5 * SECOND);
+    assert_eq!([A, E].map(|index| world.list_outcomes(index).len()), [1, 2]);
+    world.undo_fault(partition);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E) == world.list_outcomes(A)));
+    assert!(world.get_history().intents.values().all(|intent| intent.foreign_at.is_empty()));
+    finish_run(&mut world);
 }

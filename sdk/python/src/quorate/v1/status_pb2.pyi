@@ -6,7 +6,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "recovery_wait", "epoch", "members", "synced_members", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count", "refilled_periods")
+    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "recovery_wait", "epoch", "members", "synced_members", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count", "checkpoint_slot", "checkpoint_time_ms")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -67,7 +67,8 @@ class ExecutorStatus(_message.Message):
     DISK_FREE_BYTES_FIELD_NUMBER: _ClassVar[int]
     DISK_TOTAL_BYTES_FIELD_NUMBER: _ClassVar[int]
     DAMAGED_OUTCOME_COUNT_FIELD_NUMBER: _ClassVar[int]
-    REFILLED_PERIODS_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_SLOT_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     version: str
@@ -114,16 +115,9 @@ class ExecutorStatus(_message.Message):
     disk_free_bytes: int
     disk_total_bytes: int
     damaged_outcome_count: int
-    refilled_periods: _containers.RepeatedCompositeFieldContainer[Period]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: bool = ..., is_stopped: bool = ..., has_quorum: bool = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., epoch: _Optional[int] = ..., members: _Optional[_Iterable[str]] = ..., synced_members: _Optional[_Iterable[str]] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., refilled_periods: _Optional[_Iterable[_Union[Period, _Mapping]]] = ...) -> None: ...
-
-class Period(_message.Message):
-    __slots__ = ("since_ms", "until_ms")
-    SINCE_MS_FIELD_NUMBER: _ClassVar[int]
-    UNTIL_MS_FIELD_NUMBER: _ClassVar[int]
-    since_ms: int
-    until_ms: int
-    def __init__(self, since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ...) -> None: ...
+    checkpoint_slot: int
+    checkpoint_time_ms: int
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: bool = ..., is_stopped: bool = ..., has_quorum: bool = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., epoch: _Optional[int] = ..., members: _Optional[_Iterable[str]] = ..., synced_members: _Optional[_Iterable[str]] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., checkpoint_slot: _Optional[int] = ..., checkpoint_time_ms: _Optional[int] = ...) -> None: ...
 
 class CapStatus(_message.Message):
     __slots__ = ("name", "maximum", "spent", "reserved", "period_end_s")
@@ -232,7 +226,7 @@ class FeePayerStatus(_message.Message):
     def __init__(self, address: _Optional[str] = ..., is_pending: bool = ..., default_from_slot: _Optional[int] = ..., is_funded: bool = ...) -> None: ...
 
 class PeerStatus(_message.Message):
-    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash", "compared_outcome_count", "last_mismatch_time_ms")
+    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash", "last_mismatch_time_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     HEALTH_FIELD_NUMBER: _ClassVar[int]
@@ -243,7 +237,6 @@ class PeerStatus(_message.Message):
     LAST_MISMATCH_FIELD_FIELD_NUMBER: _ClassVar[int]
     HANDSHAKE_ERROR_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_HASH_FIELD_NUMBER: _ClassVar[int]
-    COMPARED_OUTCOME_COUNT_FIELD_NUMBER: _ClassVar[int]
     LAST_MISMATCH_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
@@ -255,9 +248,8 @@ class PeerStatus(_message.Message):
     last_mismatch_field: str
     handshake_error: str
     configuration_hash: str
-    compared_outcome_count: int
     last_mismatch_time_ms: int
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ..., configuration_hash: _Optional[str] = ..., compared_outcome_count: _Optional[int] = ..., last_mismatch_time_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ..., configuration_hash: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ...) -> None: ...
 
 class LatencyBucket(_message.Message):
     __slots__ = ("upper_bound_ms", "count")
@@ -332,7 +324,7 @@ class TimelineEvent(_message.Message):
     def __init__(self, time_us: _Optional[int] = ..., event: _Optional[str] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class StoredOutcome(_message.Message):
-    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason", "has_failed", "execution_error", "fee_lamports", "solana_slot", "time_ms", "token", "fee_payer", "intent_id", "label", "strategy")
+    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason", "has_failed", "execution_error", "fee_lamports", "solana_slot", "time_ms", "token", "fee_payer", "intent_id", "label", "strategy", "is_provisional")
     INTENT_KEY_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURE_FIELD_NUMBER: _ClassVar[int]
@@ -350,6 +342,7 @@ class StoredOutcome(_message.Message):
     INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     STRATEGY_FIELD_NUMBER: _ClassVar[int]
+    IS_PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
     intent_key: str
     status: str
     signature: str
@@ -367,19 +360,24 @@ class StoredOutcome(_message.Message):
     intent_id: str
     label: str
     strategy: str
-    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ..., label: _Optional[str] = ..., strategy: _Optional[str] = ...) -> None: ...
+    is_provisional: bool
+    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ..., label: _Optional[str] = ..., strategy: _Optional[str] = ..., is_provisional: bool = ...) -> None: ...
 
 class OutcomePage(_message.Message):
-    __slots__ = ("outcomes", "next_cursor", "position", "end_position")
+    __slots__ = ("outcomes", "next_cursor", "position", "end_position", "checkpoint_slot", "checkpoint_time_ms")
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     END_POSITION_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_SLOT_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     outcomes: _containers.RepeatedCompositeFieldContainer[StoredOutcome]
     next_cursor: str
     position: int
     end_position: int
-    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[int] = ..., end_position: _Optional[int] = ...) -> None: ...
+    checkpoint_slot: int
+    checkpoint_time_ms: int
+    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[int] = ..., end_position: _Optional[int] = ..., checkpoint_slot: _Optional[int] = ..., checkpoint_time_ms: _Optional[int] = ...) -> None: ...
 
 class FoundOutcomes(_message.Message):
     __slots__ = ("outcomes", "outside_retention_ids")

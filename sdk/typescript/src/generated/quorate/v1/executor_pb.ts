@@ -469,7 +469,7 @@ export type StreamOutcomesRequest = Message<"quorate.v1.StreamOutcomesRequest"> 
   untilMs?: bigint;
 
   /**
-   * Only outcomes of the API token with this name, and those with a time whose token this executor does not know.
+   * Only outcomes of the API token with this name. The stream then waits at a landing that is still provisional.
    *
    * @generated from field: optional string token = 4;
    */

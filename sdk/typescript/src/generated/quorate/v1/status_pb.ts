@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/status.proto.
  */
 export const file_quorate_v1_status: GenFile = /*@__PURE__*/
-  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSK2DAoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQSDwoHdmVyZGljdBgcIAEoCRIlCghwcm9ibGVtcxgdIAMoCzITLnF1b3JhdGUudjEuUHJvYmxlbRIXCgpsYXN0X2FsYXJtGB4gASgJSAKIAQESGgoNcmVjb3Zlcnlfd2FpdBhQIAEoCUgDiAEBEg0KBWVwb2NoGFogASgEEg8KB21lbWJlcnMYWyADKAkSFgoOc3luY2VkX21lbWJlcnMYXCADKAkSKAoGbGVkZ2VyGB8gASgLMhgucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMSMAoNY29uZmlndXJhdGlvbhggIAEoCzIZLnF1b3JhdGUudjEuQ29uZmlndXJhdGlvbhIUCgxmYWlsZWRfY291bnQYMiABKAQSHgoRcmV0YWluZWRfc2luY2VfbXMYMyABKARIBIgBARITCgt0b2tlbl9uYW1lcxg0IAMoCRJBCgxlcnJvcl9jb3VudHMYNSADKAsyKy5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLkVycm9yQ291bnRzRW50cnkSIAoTbGFzdF9taXNtYXRjaF9maWVsZBg2IAEoCUgFiAEBEiIKFWxhc3RfbWlzbWF0Y2hfdGltZV9tcxg3IAEoBEgGiAEBEiMKBGNhcHMYPCADKAsyFS5xdW9yYXRlLnYxLkNhcFN0YXR1cxIXCg9kaXNrX2ZyZWVfYnl0ZXMYRiABKAQSGAoQZGlza190b3RhbF9ieXRlcxhHIAEoBBIdChVkYW1hZ2VkX291dGNvbWVfY291bnQYSCABKAQSLAoQcmVmaWxsZWRfcGVyaW9kcxhJIAMoCzISLnF1b3JhdGUudjEuUGVyaW9kGjQKElJlZnVzYWxDb3VudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjIKEEVycm9yQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4AUISChBfY2xvY2tfb2Zmc2V0X21zQhcKFV9sZWRnZXJfcm91bmRfdHJpcF9tc0INCgtfbGFzdF9hbGFybUIQCg5fcmVjb3Zlcnlfd2FpdEIUChJfcmV0YWluZWRfc2luY2VfbXNCFgoUX2xhc3RfbWlzbWF0Y2hfZmllbGRCGAoWX2xhc3RfbWlzbWF0Y2hfdGltZV9tcyIsCgZQZXJpb2QSEAoIc2luY2VfbXMYASABKAQSEAoIdW50aWxfbXMYAiABKAQiYQoJQ2FwU3RhdHVzEgwKBG5hbWUYASABKAkSDwoHbWF4aW11bRgCIAEoBBINCgVzcGVudBgDIAEoBBIQCghyZXNlcnZlZBgEIAEoBBIUCgxwZXJpb2RfZW5kX3MYBSABKAQiPwoHUHJvYmxlbRIMCgRjb2RlGAEgASgJEhMKC2Rlc2NyaXB0aW9uGAIgASgJEhEKCWV4ZWN1dG9ycxgDIAMoCSKcBAoMTGVkZ2VyU3RhdHVzEhYKDmZlZWRfbGFnX3Nsb3RzGAEgASgEEhoKEmZvbGxvd2VyX2xhZ19zbG90cxgCIAEoBBJHChByZWplY3Rpb25fY291bnRzGAMgAygLMi0ucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMuUmVqZWN0aW9uQ291bnRzRW50cnkSTAoTc2VuZF9mYWlsdXJlX2NvdW50cxgEIAMoCzIvLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLlNlbmRGYWlsdXJlQ291bnRzRW50cnkSDgoGZXJyb3JzGAUgAygJEkoKEmZlZV9wYXllcl9iYWxhbmNlcxgGIAMoCzIuLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLkZlZVBheWVyQmFsYW5jZXNFbnRyeRIhChRyZWNvcmRfcGF5ZXJfYmFsYW5jZRgUIAEoBEgAiAEBGjYKFFJlamVjdGlvbkNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaOAoWU2VuZEZhaWx1cmVDb3VudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjcKFUZlZVBheWVyQmFsYW5jZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQhcKFV9yZWNvcmRfcGF5ZXJfYmFsYW5jZSL4AgoNQ29uZmlndXJhdGlvbhIMCgRoYXNoGAEgASgJEhMKC2xpbWl0c19oYXNoGAIgASgJEgwKBGtleXMYAyADKAkSEgoKc3RyYXRlZ2llcxgEIAMoCRIZCgxyZWxvYWRfZXJyb3IYBSABKAlIAIgBARITCgt0b2tlbnNfaGFzaBgGIAEoCRIQCghkb2N1bWVudBgHIAEoCRIXCg9jbHVzdGVyX3ZlcnNpb24YCCABKA0SLgoKZmVlX3BheWVycxgUIAMoCzIaLnF1b3JhdGUudjEuRmVlUGF5ZXJTdGF0dXMSTAoSdHJhbnNhY3Rpb25fbGltaXRzGBUgAygLMjAucXVvcmF0ZS52MS5Db25maWd1cmF0aW9uLlRyYW5zYWN0aW9uTGltaXRzRW50cnkaOAoWVHJhbnNhY3Rpb25MaW1pdHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQg8KDV9yZWxvYWRfZXJyb3IikQEKDkZlZVBheWVyU3RhdHVzEg8KB2FkZHJlc3MYASABKAkSEgoKaXNfcGVuZGluZxgCIAEoCBIeChFkZWZhdWx0X2Zyb21fc2xvdBgDIAEoBEgAiAEBEhYKCWlzX2Z1bmRlZBgEIAEoCEgBiAEBQhQKEl9kZWZhdWx0X2Zyb21fc2xvdEIMCgpfaXNfZnVuZGVkItgDCgpQZWVyU3RhdHVzEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmhlYWx0aBgDIAEoCRIVCghzbG90X2xhZxgEIAEoBEgAiAEBEhwKD2Nsb2NrX29mZnNldF9tcxgFIAEoAUgBiAEBEhoKDXJvdW5kX3RyaXBfbXMYBiABKAFIAogBARIWCg5taXNtYXRjaF9jb3VudBgHIAEoBBIgChNsYXN0X21pc21hdGNoX2ZpZWxkGAggASgJSAOIAQESHAoPaGFuZHNoYWtlX2Vycm9yGAkgASgJSASIAQESHwoSY29uZmlndXJhdGlvbl9oYXNoGAogASgJSAWIAQESHgoWY29tcGFyZWRfb3V0Y29tZV9jb3VudBgUIAEoBBIiChVsYXN0X21pc21hdGNoX3RpbWVfbXMYFSABKARIBogBAUILCglfc2xvdF9sYWdCEgoQX2Nsb2NrX29mZnNldF9tc0IQCg5fcm91bmRfdHJpcF9tc0IWChRfbGFzdF9taXNtYXRjaF9maWVsZEISChBfaGFuZHNoYWtlX2Vycm9yQhUKE19jb25maWd1cmF0aW9uX2hhc2hCGAoWX2xhc3RfbWlzbWF0Y2hfdGltZV9tcyJOCg1MYXRlbmN5QnVja2V0EhsKDnVwcGVyX2JvdW5kX21zGAEgASgBSACIAQESDQoFY291bnQYAiABKARCEQoPX3VwcGVyX2JvdW5kX21zIuwCCgtFeHBsYW5hdGlvbhIRCglpbnRlbnRfaWQYASABKAkSEgoKaW50ZW50X2tleRgCIAEoCRIQCghleGVjdXRvchgDIAEoCRIuCghyZXF1ZXN0cxgEIAMoCzIcLnF1b3JhdGUudjEuRXhwbGFpbmVkUmVxdWVzdBIoCgV2b3RlcxgFIAMoCzIZLnF1b3JhdGUudjEuRXhwbGFpbmVkVm90ZRIoCgptaXNtYXRjaGVzGAYgAygLMhQucXVvcmF0ZS52MS5NaXNtYXRjaBIrCgh0aW1lbGluZRgHIAMoCzIZLnF1b3JhdGUudjEuVGltZWxpbmVFdmVudBIvCgdvdXRjb21lGAggASgLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lSACIAQESHwoScmVhc29uX2Rlc2NyaXB0aW9uGBQgASgJSAGIAQFCCgoIX291dGNvbWVCFQoTX3JlYXNvbl9kZXNjcmlwdGlvbiJSChBFeHBsYWluZWRSZXF1ZXN0EhQKDHJlcXVlc3RfaGFzaBgBIAEoCRITCgtwaW5uZWRfc2xvdBgCIAEoBBITCgtkZWFkbGluZV9tcxgDIAEoBCJlCg1FeHBsYWluZWRWb3RlEg0KBXZvdGVyGAEgASgJEg0KBXJvdW5kGAIgASgNEhQKDHJlcXVlc3RfaGFzaBgDIAEoCRIOCgZkaWdlc3QYBCABKAkSEAoIZXhjbHVkZWQYBSADKAkiKwoITWlzbWF0Y2gSEAoIZXhlY3V0b3IYASABKAkSDQoFZmllbGQYAiABKAkiPwoNVGltZWxpbmVFdmVudBIPCgd0aW1lX3VzGAEgASgEEg0KBWV2ZW50GAIgASgJEg4KBmRldGFpbBgDIAEoCSK5BAoNU3RvcmVkT3V0Y29tZRISCgppbnRlbnRfa2V5GAEgASgJEg4KBnN0YXR1cxgCIAEoCRIWCglzaWduYXR1cmUYAyABKAlIAIgBARIRCgRzbG90GAQgASgESAGIAQESGAoLcGlubmVkX3Nsb3QYBSABKARIAogBARIOCgZ2b3RlcnMYBiADKAkSEwoGcmVhc29uGAcgASgJSAOIAQESEgoKaGFzX2ZhaWxlZBgIIAEoCBIcCg9leGVjdXRpb25fZXJyb3IYCSABKAlIBIgBARIZCgxmZWVfbGFtcG9ydHMYCiABKARIBYgBARIYCgtzb2xhbmFfc2xvdBgLIAEoBEgGiAEBEhQKB3RpbWVfbXMYDCABKARIB4gBARISCgV0b2tlbhgNIAEoCUgIiAEBEhYKCWZlZV9wYXllchgOIAEoCUgJiAEBEhYKCWludGVudF9pZBgPIAEoCUgKiAEBEhIKBWxhYmVsGBAgASgJSAuIAQESFQoIc3RyYXRlZ3kYESABKAlIDIgBAUIMCgpfc2lnbmF0dXJlQgcKBV9zbG90Qg4KDF9waW5uZWRfc2xvdEIJCgdfcmVhc29uQhIKEF9leGVjdXRpb25fZXJyb3JCDwoNX2ZlZV9sYW1wb3J0c0IOCgxfc29sYW5hX3Nsb3RCCgoIX3RpbWVfbXNCCAoGX3Rva2VuQgwKCl9mZWVfcGF5ZXJCDAoKX2ludGVudF9pZEIICgZfbGFiZWxCCwoJX3N0cmF0ZWd5IncKC091dGNvbWVQYWdlEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lEhMKC25leHRfY3Vyc29yGAIgASgJEhAKCHBvc2l0aW9uGAMgASgEEhQKDGVuZF9wb3NpdGlvbhgEIAEoBCJbCg1Gb3VuZE91dGNvbWVzEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lEh0KFW91dHNpZGVfcmV0ZW50aW9uX2lkcxgCIAMoCSJYCglTdG9wU3RhdGUSEAoIZXhlY3V0b3IYASABKAkSEgoKaXNfc3RvcHBlZBgCIAEoCBITCgtxdW9ydW1fc2l6ZRgDIAEoDRIQCghpc19maW5hbBgEIAEoCCJLCg1DbGVhcmVkQWxhcm1zEhAKCGV4ZWN1dG9yGAEgASgJEhMKC2FsYXJtX2NvdW50GAIgASgEEhMKC3F1b3J1bV9zaXplGAMgASgNYgZwcm90bzM");
+  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSLDDAoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQSDwoHdmVyZGljdBgcIAEoCRIlCghwcm9ibGVtcxgdIAMoCzITLnF1b3JhdGUudjEuUHJvYmxlbRIXCgpsYXN0X2FsYXJtGB4gASgJSAKIAQESGgoNcmVjb3Zlcnlfd2FpdBhQIAEoCUgDiAEBEg0KBWVwb2NoGFogASgEEg8KB21lbWJlcnMYWyADKAkSFgoOc3luY2VkX21lbWJlcnMYXCADKAkSKAoGbGVkZ2VyGB8gASgLMhgucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMSMAoNY29uZmlndXJhdGlvbhggIAEoCzIZLnF1b3JhdGUudjEuQ29uZmlndXJhdGlvbhIUCgxmYWlsZWRfY291bnQYMiABKAQSHgoRcmV0YWluZWRfc2luY2VfbXMYMyABKARIBIgBARITCgt0b2tlbl9uYW1lcxg0IAMoCRJBCgxlcnJvcl9jb3VudHMYNSADKAsyKy5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLkVycm9yQ291bnRzRW50cnkSIAoTbGFzdF9taXNtYXRjaF9maWVsZBg2IAEoCUgFiAEBEiIKFWxhc3RfbWlzbWF0Y2hfdGltZV9tcxg3IAEoBEgGiAEBEiMKBGNhcHMYPCADKAsyFS5xdW9yYXRlLnYxLkNhcFN0YXR1cxIXCg9kaXNrX2ZyZWVfYnl0ZXMYRiABKAQSGAoQZGlza190b3RhbF9ieXRlcxhHIAEoBBIdChVkYW1hZ2VkX291dGNvbWVfY291bnQYSCABKAQSFwoPY2hlY2twb2ludF9zbG90GEogASgEEhoKEmNoZWNrcG9pbnRfdGltZV9tcxhLIAEoBBo0ChJSZWZ1c2FsQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARoyChBFcnJvckNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAFCEgoQX2Nsb2NrX29mZnNldF9tc0IXChVfbGVkZ2VyX3JvdW5kX3RyaXBfbXNCDQoLX2xhc3RfYWxhcm1CEAoOX3JlY292ZXJ5X3dhaXRCFAoSX3JldGFpbmVkX3NpbmNlX21zQhYKFF9sYXN0X21pc21hdGNoX2ZpZWxkQhgKFl9sYXN0X21pc21hdGNoX3RpbWVfbXNKBAhJEEoiYQoJQ2FwU3RhdHVzEgwKBG5hbWUYASABKAkSDwoHbWF4aW11bRgCIAEoBBINCgVzcGVudBgDIAEoBBIQCghyZXNlcnZlZBgEIAEoBBIUCgxwZXJpb2RfZW5kX3MYBSABKAQiPwoHUHJvYmxlbRIMCgRjb2RlGAEgASgJEhMKC2Rlc2NyaXB0aW9uGAIgASgJEhEKCWV4ZWN1dG9ycxgDIAMoCSKcBAoMTGVkZ2VyU3RhdHVzEhYKDmZlZWRfbGFnX3Nsb3RzGAEgASgEEhoKEmZvbGxvd2VyX2xhZ19zbG90cxgCIAEoBBJHChByZWplY3Rpb25fY291bnRzGAMgAygLMi0ucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMuUmVqZWN0aW9uQ291bnRzRW50cnkSTAoTc2VuZF9mYWlsdXJlX2NvdW50cxgEIAMoCzIvLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLlNlbmRGYWlsdXJlQ291bnRzRW50cnkSDgoGZXJyb3JzGAUgAygJEkoKEmZlZV9wYXllcl9iYWxhbmNlcxgGIAMoCzIuLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLkZlZVBheWVyQmFsYW5jZXNFbnRyeRIhChRyZWNvcmRfcGF5ZXJfYmFsYW5jZRgUIAEoBEgAiAEBGjYKFFJlamVjdGlvbkNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaOAoWU2VuZEZhaWx1cmVDb3VudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjcKFUZlZVBheWVyQmFsYW5jZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQhcKFV9yZWNvcmRfcGF5ZXJfYmFsYW5jZSL4AgoNQ29uZmlndXJhdGlvbhIMCgRoYXNoGAEgASgJEhMKC2xpbWl0c19oYXNoGAIgASgJEgwKBGtleXMYAyADKAkSEgoKc3RyYXRlZ2llcxgEIAMoCRIZCgxyZWxvYWRfZXJyb3IYBSABKAlIAIgBARITCgt0b2tlbnNfaGFzaBgGIAEoCRIQCghkb2N1bWVudBgHIAEoCRIXCg9jbHVzdGVyX3ZlcnNpb24YCCABKA0SLgoKZmVlX3BheWVycxgUIAMoCzIaLnF1b3JhdGUudjEuRmVlUGF5ZXJTdGF0dXMSTAoSdHJhbnNhY3Rpb25fbGltaXRzGBUgAygLMjAucXVvcmF0ZS52MS5Db25maWd1cmF0aW9uLlRyYW5zYWN0aW9uTGltaXRzRW50cnkaOAoWVHJhbnNhY3Rpb25MaW1pdHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQg8KDV9yZWxvYWRfZXJyb3IikQEKDkZlZVBheWVyU3RhdHVzEg8KB2FkZHJlc3MYASABKAkSEgoKaXNfcGVuZGluZxgCIAEoCBIeChFkZWZhdWx0X2Zyb21fc2xvdBgDIAEoBEgAiAEBEhYKCWlzX2Z1bmRlZBgEIAEoCEgBiAEBQhQKEl9kZWZhdWx0X2Zyb21fc2xvdEIMCgpfaXNfZnVuZGVkIr4DCgpQZWVyU3RhdHVzEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmhlYWx0aBgDIAEoCRIVCghzbG90X2xhZxgEIAEoBEgAiAEBEhwKD2Nsb2NrX29mZnNldF9tcxgFIAEoAUgBiAEBEhoKDXJvdW5kX3RyaXBfbXMYBiABKAFIAogBARIWCg5taXNtYXRjaF9jb3VudBgHIAEoBBIgChNsYXN0X21pc21hdGNoX2ZpZWxkGAggASgJSAOIAQESHAoPaGFuZHNoYWtlX2Vycm9yGAkgASgJSASIAQESHwoSY29uZmlndXJhdGlvbl9oYXNoGAogASgJSAWIAQESIgoVbGFzdF9taXNtYXRjaF90aW1lX21zGBUgASgESAaIAQFCCwoJX3Nsb3RfbGFnQhIKEF9jbG9ja19vZmZzZXRfbXNCEAoOX3JvdW5kX3RyaXBfbXNCFgoUX2xhc3RfbWlzbWF0Y2hfZmllbGRCEgoQX2hhbmRzaGFrZV9lcnJvckIVChNfY29uZmlndXJhdGlvbl9oYXNoQhgKFl9sYXN0X21pc21hdGNoX3RpbWVfbXNKBAgUEBUiTgoNTGF0ZW5jeUJ1Y2tldBIbCg51cHBlcl9ib3VuZF9tcxgBIAEoAUgAiAEBEg0KBWNvdW50GAIgASgEQhEKD191cHBlcl9ib3VuZF9tcyLsAgoLRXhwbGFuYXRpb24SEQoJaW50ZW50X2lkGAEgASgJEhIKCmludGVudF9rZXkYAiABKAkSEAoIZXhlY3V0b3IYAyABKAkSLgoIcmVxdWVzdHMYBCADKAsyHC5xdW9yYXRlLnYxLkV4cGxhaW5lZFJlcXVlc3QSKAoFdm90ZXMYBSADKAsyGS5xdW9yYXRlLnYxLkV4cGxhaW5lZFZvdGUSKAoKbWlzbWF0Y2hlcxgGIAMoCzIULnF1b3JhdGUudjEuTWlzbWF0Y2gSKwoIdGltZWxpbmUYByADKAsyGS5xdW9yYXRlLnYxLlRpbWVsaW5lRXZlbnQSLwoHb3V0Y29tZRgIIAEoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZUgAiAEBEh8KEnJlYXNvbl9kZXNjcmlwdGlvbhgUIAEoCUgBiAEBQgoKCF9vdXRjb21lQhUKE19yZWFzb25fZGVzY3JpcHRpb24iUgoQRXhwbGFpbmVkUmVxdWVzdBIUCgxyZXF1ZXN0X2hhc2gYASABKAkSEwoLcGlubmVkX3Nsb3QYAiABKAQSEwoLZGVhZGxpbmVfbXMYAyABKAQiZQoNRXhwbGFpbmVkVm90ZRINCgV2b3RlchgBIAEoCRINCgVyb3VuZBgCIAEoDRIUCgxyZXF1ZXN0X2hhc2gYAyABKAkSDgoGZGlnZXN0GAQgASgJEhAKCGV4Y2x1ZGVkGAUgAygJIisKCE1pc21hdGNoEhAKCGV4ZWN1dG9yGAEgASgJEg0KBWZpZWxkGAIgASgJIj8KDVRpbWVsaW5lRXZlbnQSDwoHdGltZV91cxgBIAEoBBINCgVldmVudBgCIAEoCRIOCgZkZXRhaWwYAyABKAki0QQKDVN0b3JlZE91dGNvbWUSEgoKaW50ZW50X2tleRgBIAEoCRIOCgZzdGF0dXMYAiABKAkSFgoJc2lnbmF0dXJlGAMgASgJSACIAQESEQoEc2xvdBgEIAEoBEgBiAEBEhgKC3Bpbm5lZF9zbG90GAUgASgESAKIAQESDgoGdm90ZXJzGAYgAygJEhMKBnJlYXNvbhgHIAEoCUgDiAEBEhIKCmhhc19mYWlsZWQYCCABKAgSHAoPZXhlY3V0aW9uX2Vycm9yGAkgASgJSASIAQESGQoMZmVlX2xhbXBvcnRzGAogASgESAWIAQESGAoLc29sYW5hX3Nsb3QYCyABKARIBogBARIUCgd0aW1lX21zGAwgASgESAeIAQESEgoFdG9rZW4YDSABKAlICIgBARIWCglmZWVfcGF5ZXIYDiABKAlICYgBARIWCglpbnRlbnRfaWQYDyABKAlICogBARISCgVsYWJlbBgQIAEoCUgLiAEBEhUKCHN0cmF0ZWd5GBEgASgJSAyIAQESFgoOaXNfcHJvdmlzaW9uYWwYEiABKAhCDAoKX3NpZ25hdHVyZUIHCgVfc2xvdEIOCgxfcGlubmVkX3Nsb3RCCQoHX3JlYXNvbkISChBfZXhlY3V0aW9uX2Vycm9yQg8KDV9mZWVfbGFtcG9ydHNCDgoMX3NvbGFuYV9zbG90QgoKCF90aW1lX21zQggKBl90b2tlbkIMCgpfZmVlX3BheWVyQgwKCl9pbnRlbnRfaWRCCAoGX2xhYmVsQgsKCV9zdHJhdGVneSLhAQoLT3V0Y29tZVBhZ2USKwoIb3V0Y29tZXMYASADKAsyGS5xdW9yYXRlLnYxLlN0b3JlZE91dGNvbWUSEwoLbmV4dF9jdXJzb3IYAiABKAkSEAoIcG9zaXRpb24YAyABKAQSFAoMZW5kX3Bvc2l0aW9uGAQgASgEEhwKD2NoZWNrcG9pbnRfc2xvdBgFIAEoBEgAiAEBEh8KEmNoZWNrcG9pbnRfdGltZV9tcxgGIAEoBEgBiAEBQhIKEF9jaGVja3BvaW50X3Nsb3RCFQoTX2NoZWNrcG9pbnRfdGltZV9tcyJbCg1Gb3VuZE91dGNvbWVzEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lEh0KFW91dHNpZGVfcmV0ZW50aW9uX2lkcxgCIAMoCSJYCglTdG9wU3RhdGUSEAoIZXhlY3V0b3IYASABKAkSEgoKaXNfc3RvcHBlZBgCIAEoCBITCgtxdW9ydW1fc2l6ZRgDIAEoDRIQCghpc19maW5hbBgEIAEoCCJLCg1DbGVhcmVkQWxhcm1zEhAKCGV4ZWN1dG9yGAEgASgJEhMKC2FsYXJtX2NvdW50GAIgASgEEhMKC3F1b3J1bV9zaXplGAMgASgNYgZwcm90bzM");
 
 /**
  * @generated from message quorate.v1.ExecutorStatus
@@ -304,11 +304,16 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
   damagedOutcomeCount: bigint;
 
   /**
-   * The periods whose outcomes this executor has copied from its peers after it lost its own, as on a replaced disk.
+   * This executor has every retained outcome of the cluster before the block with this slot and Unix time.
    *
-   * @generated from field: repeated quorate.v1.Period refilled_periods = 73;
+   * @generated from field: uint64 checkpoint_slot = 74;
    */
-  refilledPeriods: Period[];
+  checkpointSlot: bigint;
+
+  /**
+   * @generated from field: uint64 checkpoint_time_ms = 75;
+   */
+  checkpointTimeMs: bigint;
 };
 
 /**
@@ -317,30 +322,6 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
  */
 export const ExecutorStatusSchema: GenMessage<ExecutorStatus> = /*@__PURE__*/
   messageDesc(file_quorate_v1_status, 0);
-
-/**
- * Unix times. The period excludes until_ms.
- *
- * @generated from message quorate.v1.Period
- */
-export type Period = Message<"quorate.v1.Period"> & {
-  /**
-   * @generated from field: uint64 since_ms = 1;
-   */
-  sinceMs: bigint;
-
-  /**
-   * @generated from field: uint64 until_ms = 2;
-   */
-  untilMs: bigint;
-};
-
-/**
- * Describes the message quorate.v1.Period.
- * Use `create(PeriodSchema)` to create a new message.
- */
-export const PeriodSchema: GenMessage<Period> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 1);
 
 /**
  * A cap, and this executor's count against it in the present period. Amounts are lamports or a mint's base units.
@@ -385,7 +366,7 @@ export type CapStatus = Message<"quorate.v1.CapStatus"> & {
  * Use `create(CapStatusSchema)` to create a new message.
  */
 export const CapStatusSchema: GenMessage<CapStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 2);
+  messageDesc(file_quorate_v1_status, 1);
 
 /**
  * A condition of docs/operations.md, and the executors that have it.
@@ -414,7 +395,7 @@ export type Problem = Message<"quorate.v1.Problem"> & {
  * Use `create(ProblemSchema)` to create a new message.
  */
 export const ProblemSchema: GenMessage<Problem> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 3);
+  messageDesc(file_quorate_v1_status, 2);
 
 /**
  * @generated from message quorate.v1.LedgerStatus
@@ -475,7 +456,7 @@ export type LedgerStatus = Message<"quorate.v1.LedgerStatus"> & {
  * Use `create(LedgerStatusSchema)` to create a new message.
  */
 export const LedgerStatusSchema: GenMessage<LedgerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 4);
+  messageDesc(file_quorate_v1_status, 3);
 
 /**
  * What decides whether an executor signs. Executors with equal hashes agree in all of it.
@@ -553,7 +534,7 @@ export type Configuration = Message<"quorate.v1.Configuration"> & {
  * Use `create(ConfigurationSchema)` to create a new message.
  */
 export const ConfigurationSchema: GenMessage<Configuration> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 5);
+  messageDesc(file_quorate_v1_status, 4);
 
 /**
  * @generated from message quorate.v1.FeePayerStatus
@@ -589,7 +570,7 @@ export type FeePayerStatus = Message<"quorate.v1.FeePayerStatus"> & {
  * Use `create(FeePayerStatusSchema)` to create a new message.
  */
 export const FeePayerStatusSchema: GenMessage<FeePayerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 6);
+  messageDesc(file_quorate_v1_status, 5);
 
 /**
  * @generated from message quorate.v1.PeerStatus
@@ -656,13 +637,6 @@ export type PeerStatus = Message<"quorate.v1.PeerStatus"> & {
   configurationHash?: string;
 
   /**
-   * This executor has every refusal among this many of the peer's outcomes.
-   *
-   * @generated from field: uint64 compared_outcome_count = 20;
-   */
-  comparedOutcomeCount: bigint;
-
-  /**
    * The Unix time of last_mismatch_field.
    *
    * @generated from field: optional uint64 last_mismatch_time_ms = 21;
@@ -675,7 +649,7 @@ export type PeerStatus = Message<"quorate.v1.PeerStatus"> & {
  * Use `create(PeerStatusSchema)` to create a new message.
  */
 export const PeerStatusSchema: GenMessage<PeerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 7);
+  messageDesc(file_quorate_v1_status, 6);
 
 /**
  * A cumulative histogram bucket. The last one has no upper bound.
@@ -699,7 +673,7 @@ export type LatencyBucket = Message<"quorate.v1.LatencyBucket"> & {
  * Use `create(LatencyBucketSchema)` to create a new message.
  */
 export const LatencyBucketSchema: GenMessage<LatencyBucket> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 8);
+  messageDesc(file_quorate_v1_status, 7);
 
 /**
  * What one executor knows of one intent. Only the outcome is kept permanently.
@@ -762,7 +736,7 @@ export type Explanation = Message<"quorate.v1.Explanation"> & {
  * Use `create(ExplanationSchema)` to create a new message.
  */
 export const ExplanationSchema: GenMessage<Explanation> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 9);
+  messageDesc(file_quorate_v1_status, 8);
 
 /**
  * @generated from message quorate.v1.ExplainedRequest
@@ -791,7 +765,7 @@ export type ExplainedRequest = Message<"quorate.v1.ExplainedRequest"> & {
  * Use `create(ExplainedRequestSchema)` to create a new message.
  */
 export const ExplainedRequestSchema: GenMessage<ExplainedRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 10);
+  messageDesc(file_quorate_v1_status, 9);
 
 /**
  * @generated from message quorate.v1.ExplainedVote
@@ -832,7 +806,7 @@ export type ExplainedVote = Message<"quorate.v1.ExplainedVote"> & {
  * Use `create(ExplainedVoteSchema)` to create a new message.
  */
 export const ExplainedVoteSchema: GenMessage<ExplainedVote> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 11);
+  messageDesc(file_quorate_v1_status, 10);
 
 /**
  * `executor`, which may be the reporting one, built other bytes than the others for the same request.
@@ -858,7 +832,7 @@ export type Mismatch = Message<"quorate.v1.Mismatch"> & {
  * Use `create(MismatchSchema)` to create a new message.
  */
 export const MismatchSchema: GenMessage<Mismatch> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 12);
+  messageDesc(file_quorate_v1_status, 11);
 
 /**
  * @generated from message quorate.v1.TimelineEvent
@@ -889,7 +863,7 @@ export type TimelineEvent = Message<"quorate.v1.TimelineEvent"> & {
  * Use `create(TimelineEventSchema)` to create a new message.
  */
 export const TimelineEventSchema: GenMessage<TimelineEvent> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 13);
+  messageDesc(file_quorate_v1_status, 12);
 
 /**
  * A final outcome. Executors store the key of an intent, not its id.
@@ -984,8 +958,7 @@ export type StoredOutcome = Message<"quorate.v1.StoredOutcome"> & {
   feePayer?: string;
 
   /**
-   * These three and the token are null in an outcome of an earlier release, and while the executor knows a landing only
-   * from its block.
+   * These three are null in an outcome of an earlier release.
    *
    * @generated from field: optional string intent_id = 15;
    */
@@ -1002,6 +975,14 @@ export type StoredOutcome = Message<"quorate.v1.StoredOutcome"> & {
    * @generated from field: optional string strategy = 17;
    */
   strategy?: string;
+
+  /**
+   * The executor knows this landing only from its block so far, so token, intent_id, label and strategy are null. It gets
+   * them from its peers within seconds.
+   *
+   * @generated from field: bool is_provisional = 18;
+   */
+  isProvisional: boolean;
 };
 
 /**
@@ -1009,7 +990,7 @@ export type StoredOutcome = Message<"quorate.v1.StoredOutcome"> & {
  * Use `create(StoredOutcomeSchema)` to create a new message.
  */
 export const StoredOutcomeSchema: GenMessage<StoredOutcome> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 14);
+  messageDesc(file_quorate_v1_status, 13);
 
 /**
  * @generated from message quorate.v1.OutcomePage
@@ -1028,8 +1009,7 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
   nextCursor: string;
 
   /**
-   * How many outcomes precede next_cursor, and how many the executor has. An export is complete once `position`
-   * reaches the `end_position` of its first page. With a filter, a page before that may be empty.
+   * How many outcomes precede next_cursor, and how many the executor has. With a filter, a page before the end may be empty.
    *
    * @generated from field: uint64 position = 3;
    */
@@ -1039,6 +1019,19 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
    * @generated from field: uint64 end_position = 4;
    */
   endPosition: bigint;
+
+  /**
+   * Every retained outcome of the cluster with an earlier slot, and every one with an earlier time, precedes next_cursor.
+   * They are absent until the stream has caught up.
+   *
+   * @generated from field: optional uint64 checkpoint_slot = 5;
+   */
+  checkpointSlot?: bigint;
+
+  /**
+   * @generated from field: optional uint64 checkpoint_time_ms = 6;
+   */
+  checkpointTimeMs?: bigint;
 };
 
 /**
@@ -1046,7 +1039,7 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
  * Use `create(OutcomePageSchema)` to create a new message.
  */
 export const OutcomePageSchema: GenMessage<OutcomePage> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 15);
+  messageDesc(file_quorate_v1_status, 14);
 
 /**
  * @generated from message quorate.v1.FoundOutcomes
@@ -1072,7 +1065,7 @@ export type FoundOutcomes = Message<"quorate.v1.FoundOutcomes"> & {
  * Use `create(FoundOutcomesSchema)` to create a new message.
  */
 export const FoundOutcomesSchema: GenMessage<FoundOutcomes> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 16);
+  messageDesc(file_quorate_v1_status, 15);
 
 /**
  * @generated from message quorate.v1.StopState
@@ -1108,7 +1101,7 @@ export type StopState = Message<"quorate.v1.StopState"> & {
  * Use `create(StopStateSchema)` to create a new message.
  */
 export const StopStateSchema: GenMessage<StopState> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 17);
+  messageDesc(file_quorate_v1_status, 16);
 
 /**
  * @generated from message quorate.v1.ClearedAlarms
@@ -1135,5 +1128,5 @@ export type ClearedAlarms = Message<"quorate.v1.ClearedAlarms"> & {
  * Use `create(ClearedAlarmsSchema)` to create a new message.
  */
 export const ClearedAlarmsSchema: GenMessage<ClearedAlarms> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 18);
+  messageDesc(file_quorate_v1_status, 17);
 

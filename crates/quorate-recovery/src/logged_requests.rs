@@ -1,0 +1,25 @@
+//! The requests of the intents that the log left unfinished. A start stores outcomes without the shards, so it completes
+//! those outcomes here.
+
+use std::collections::BTreeMap;
+
+use quorate_rules::IntentKind;
+use quorate_types::{IntentKey, Outcome};
+use quorate_wire::{RequestSummary, UnfinishedIntent};
+
+#[derive(Default)]
+pub(crate) struct LoggedRequests(BTreeMap<IntentKey, Vec<RequestSummary>>);
+
+impl LoggedRequests {
+    pub fn new(unfinished: &[UnfinishedIntent]) -> Self {
+        let intents = unfinished.iter().filter(|intent| intent.terms.kind != IntentKind::DryRun);
+        Self(intents.map(|intent| (intent.terms.key, intent.requests.clone())).collect())
+    }
+
+    /// Completes the replica of a peer that may know the landing from its block alone.
+    pub fn complete_outcome(&self, outcome: &mut Outcome) {
+        if let Some(requests) = self.0.get(&outcome.key) {
+            RequestSummary::complete_outcome(requests, outcome);
+        }
+    }
+}

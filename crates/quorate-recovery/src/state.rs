@@ -1,0 +1,70 @@
+//! The state that the tasks of this crate share.
+
+use std::collections::BTreeSet;
+
+use parking_lot::{Mutex, RwLock};
+use quorate_types::{IntentKey, MAX_EXECUTOR_COUNT, Outcome};
+use quorate_wire::{InheritedDamage, StorePosition};
+
+use crate::claims::Claims;
+use crate::logged_requests::LoggedRequests;
+use crate::{BlockProgress, Replay};
+
+pub struct RecoveryState {
+    pub blocks: Mutex<BlockProgress>,
+    /// The key hashes for which the store's lack of an outcome proves nothing. Only the membership tracker writes it.
+    pub inherited_damage: RwLock<InheritedDamage>,
+    /// The keys of the deferred look-ups that have met a damaged record.
+    pub blocked_lookups: Mutex<Vec<IntentKey>>,
+    /// True until the activation. A task holds the read lock while it changes the store without the shards.
+    pub(crate) is_import_allowed: async_lock::RwLock<bool>,
+    /// It is empty after the activation.
+    pub(crate) logged_requests: Mutex<LoggedRequests>,
+    /// The log's outcomes at the start, which the repair takes. The store's records of them may be damaged.
+    pub(crate) logged_outcomes: Mutex<Vec<Outcome>>,
+    /// The provisional landings that the start has copied. Another source may have their requests.
+    pub(crate) provisional_keys: Mutex<BTreeSet<IntentKey>>,
+    /// The provisional landings that a repair has stored, under sequence numbers that the audit may have passed.
+    pub(crate) repaired_keys: Mutex<Vec<IntentKey>>,
+    pub(crate) claims: Mutex<Claims>,
+    /// Where the next transfer of each peer's state resumes.
+    pub(crate) positions: Mutex<[StorePosition; MAX_EXECUTOR_COUNT]>,
+}
+
+impl RecoveryState {
+    pub fn new(replay: &Replay) -> Self {
+        Self {
+            blocks: Mutex::new(BlockProgress::new(replay.progress.coverage)),
+            inherited_damage: RwLock::new(replay.progress.inherited_damage.clone()),
+            blocked_lookups: Mutex::default(),
+            is_import_allowed: async_lock::RwLock::new(true),
+            logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished)),
+            logged_outcomes: Mutex::new(replay.outcomes.clone()),
+            provisional_keys: Mutex::default(),
+            repaired_keys: Mutex::default(),
+            claims: Mutex::default(),
+            positions: Mutex::default(),
+        }
+    }
+
+    /// Returns a guard that delays the activation, or `None` if that has begun.
+    pub async fn lock_imports(&self) -> Option<async_lock::RwLockReadGuard<'_, bool>> {
+        Some(self.is_import_allowed.read().await).filter(|is_allowed| **is_allowed)
+    }
+
+    /// Waits for the imports in progress. Afterwards only the shards add outcomes.
+    pub async fn end_imports(&self) {
+        *self.is_import_allowed.write().await = false;
+        *self.logged_requests.lock() = LoggedRequests::default();
+        self.provisional_keys.lock().clear();
+    }
+
+    pub fn has_inherited_hash(&self, compute_hash: impl FnOnce() -> u64) -> bool {
+        let damage = self.inherited_damage.read();
+        !damage.is_empty() && damage.contains_key(&compute_hash())
+    }
+
+    pub fn count_inherited_hashes(&self) -> usize {
+        self.inherited_damage.read().len()
+    }
+}

@@ -1,0 +1,200 @@
+//! The end of a transfer that receives the outcomes.
+
+use std::collections::VecDeque;
+use std::io;
+
+use quorate_types::{ExecutorIndex, IntentKey, Outcome};
+use quorate_wire::{
+    CatchUpFrame, CatchUpRequest, Clock, Phase, Selection, Store, StorePosition, TransferReply, TransferRequest,
+};
+
+use super::{create_frame_error, merge_outcomes};
+use crate::{CatchUpStream, Host};
+
+/// A source gets this many demands at once, and one more for each delivery, so that a slow one holds few claims.
+const INITIAL_WINDOW_COUNT: usize = 4;
+const MAX_WINDOW_COUNT: usize = 32;
+const CLAIM_POLL_INTERVAL_US: u64 = 5_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TransferCounts {
+    /// The outcomes that were unknown here.
+    pub outcome_count: usize,
+    pub unfinished_count: usize,
+}
+
+pub(crate) struct TransferResult {
+    pub reply: TransferReply,
+    pub counts: TransferCounts,
+    /// The outcomes of a [`Selection::Hashes`]. The caller compares the peers' replicas before it merges one.
+    pub replicas: Vec<Outcome>,
+}
+
+enum PageState {
+    /// Another transfer may have claimed `blocking_key`.
+    Offered {
+        blocking_key: Option<IntentKey>,
+    },
+    Demanded,
+    Stored,
+}
+
+struct Page {
+    number: u64,
+    /// The offered keys that this store lacked at the last check, and their indexes in the offer.
+    keys: Vec<IntentKey>,
+    indexes: Vec<u16>,
+    end_position: StorePosition,
+    state: PageState,
+}
+
+/// One request to `peer`, and everything that follows through its reply.
+pub(crate) struct Transfer<'a, H: Host> {
+    host: &'a H,
+    peer: ExecutorIndex,
+    selection: Selection,
+    /// The transfer is for a start, and ends with the activation.
+    is_start: bool,
+    /// The offers from the first that is not stored.
+    pages: VecDeque<Page>,
+    window_count: usize,
+    counts: TransferCounts,
+}
+
+impl<'a, H: Host> Transfer<'a, H> {
+    pub fn new(host: &'a H, peer: ExecutorIndex, selection: Selection) -> Self {
+        let is_start = matches!(selection, Selection::State { .. }) && !host.is_ready();
+        let (pages, counts) = Default::default();
+        Self { host, peer, selection, is_start, pages, window_count: INITIAL_WINDOW_COUNT, counts }
+    }
+
+    /// Returns once this store has every selected outcome that the peer had before its reply.
+    pub async fn run(mut self, stream: &mut impl CatchUpStream, sender: CatchUpRequest) -> io::Result<TransferResult> {
+        // A watermark that comes from one peer's retention must not discard what the other sources have kept.
+        let (selection, retention_watermark) = (self.selection.clone(), self.host.get_own_retention_watermark());
+        let request = TransferRequest { sender, selection, retention_watermark };
+        stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
+        let result = self.receive_frames(stream).await;
+        if self.pages.iter().any(|page| matches!(page.state, PageState::Demanded)) {
+            self.host.get_recovery_state().claims.lock().release_peer(self.peer);
+        }
+        result
+    }
+
+    async fn receive_frames(&mut self, stream: &mut impl CatchUpStream) -> io::Result<TransferResult> {
+        let (mut replicas, mut spending) = (Vec::new(), None);
+        loop {
+            match stream.receive_frame().await? {
+                CatchUpFrame::Offer { number, keys, end_position } => {
+                    let state =
+                        if keys.is_empty() { PageState::Stored } else { PageState::Offered { blocking_key: None } };
+                    let indexes = (0..keys.len() as u16).collect();
+                    self.pages.push_back(Page { number, keys, indexes, end_position, state });
+                }
+                CatchUpFrame::Delivery { number, outcomes } => self.store_delivery(number, outcomes).await?,
+                CatchUpFrame::Outcomes(outcomes) if matches!(self.selection, Selection::Hashes(_)) => {
+                    replicas.extend(outcomes);
+                }
+                CatchUpFrame::Outcomes(outcomes) => self.store_outcomes(outcomes).await?,
+                CatchUpFrame::DamagedHashes(hashes) => {
+                    let _import_guard = self.lock_start().await?;
+                    self.host.inherit_damage(hashes).await;
+                }
+                CatchUpFrame::Unfinished(intents) => {
+                    let _import_guard = self.lock_start().await?;
+                    self.counts.unfinished_count += intents.len();
+                    self.host.restore_intents(intents).await;
+                }
+                CatchUpFrame::Spending(state) => spending = Some(state),
+                CatchUpFrame::Reply(reply) if self.pages.is_empty() => {
+                    if let Some(_import_guard) = self.lock_start().await? {
+                        let state = spending.ok_or_else(create_frame_error)?;
+                        self.host.import_spending_state(self.peer, reply.status.phase == Phase::Active, state);
+                    }
+                    return Ok(TransferResult { reply: *reply, counts: self.counts, replicas });
+                }
+                _ => return Err(create_frame_error()),
+            }
+            self.send_demands(stream).await?;
+        }
+    }
+
+    /// Returns a guard that delays the activation if this transfer is for a start, or an error if that is complete.
+    async fn lock_start(&self) -> io::Result<Option<impl Sized + use<'a, H>>> {
+        if !self.is_start {
+            return Ok(None);
+        }
+        let guard = self.host.get_recovery_state().lock_imports().await;
+        guard.map(Some).ok_or_else(|| io::Error::other("the start is already complete"))
+    }
+
+    async fn store_outcomes(&mut self, outcomes: Vec<Outcome>) -> io::Result<()> {
+        drop(self.lock_start().await?);
+        self.counts.outcome_count += merge_outcomes(self.host, self.peer, outcomes).await?;
+        Ok(())
+    }
+
+    async fn store_delivery(&mut self, number: u64, outcomes: Vec<Outcome>) -> io::Result<()> {
+        self.store_outcomes(outcomes).await?;
+        let is_demanded = |page: &&mut Page| page.number == number && matches!(page.state, PageState::Demanded);
+        let page = self.pages.iter_mut().find(is_demanded).ok_or_else(create_frame_error)?;
+        let mut claims = self.host.get_recovery_state().claims.lock();
+        claims.release_keys(&std::mem::take(&mut page.keys));
+        claims.record_progress(self.host.get_driver().get_monotonic_us(), self.peer);
+        page.state = PageState::Stored;
+        self.window_count = MAX_WINDOW_COUNT.min(self.window_count + 1);
+        Ok(())
+    }
+
+    /// Answers the offers whose keys no other transfer has claimed. Returns once the source has a frame to send. A transfer
+    /// that waits here holds no claim, so transfers never wait for each other in a cycle.
+    async fn send_demands(&mut self, stream: &mut impl CatchUpStream) -> io::Result<()> {
+        loop {
+            let is_demanded = |page: &&Page| matches!(page.state, PageState::Demanded);
+            let mut demanded_count = self.pages.iter().filter(is_demanded).count();
+            for index in 0..self.pages.len() {
+                if demanded_count < self.window_count && self.try_claim_page(index, demanded_count == 0).await {
+                    let page = &mut self.pages[index];
+                    let mut mask = vec![0; page.indexes.last().map_or(0, |&last| usize::from(last) / 8 + 1)];
+                    page.indexes.iter().for_each(|&index| mask[usize::from(index) / 8] |= 1 << (index % 8));
+                    page.state = if mask.is_empty() { PageState::Stored } else { PageState::Demanded };
+                    demanded_count += usize::from(!mask.is_empty());
+                    stream.send_frame(CatchUpFrame::Demand { number: page.number, mask }).await?;
+                }
+            }
+            while let Some(page) = self.pages.pop_front_if(|page| matches!(page.state, PageState::Stored)) {
+                if matches!(self.selection, Selection::State { .. }) {
+                    self.host.get_recovery_state().positions.lock()[self.peer] = page.end_position;
+                }
+            }
+            if demanded_count > 0 || self.pages.is_empty() {
+                return Ok(());
+            }
+            drop(self.lock_start().await?);
+            self.host.get_driver().sleep(CLAIM_POLL_INTERVAL_US).await;
+        }
+    }
+
+    /// Reduces an unanswered offer to the keys that this store needs, and claims them unless another transfer has one.
+    async fn try_claim_page(&mut self, index: usize, is_idle: bool) -> bool {
+        let (driver, state, page) = (self.host.get_driver(), self.host.get_recovery_state(), &mut self.pages[index]);
+        let PageState::Offered { blocking_key } = &mut page.state else { return false };
+        if blocking_key.is_some_and(|key| state.claims.lock().is_claimed(driver.get_monotonic_us(), self.peer, key)) {
+            return false;
+        }
+        let mut unknown_keys = driver.list_unknown_keys(page.keys.clone()).await.into_iter().peekable();
+        let provisional_keys = state.provisional_keys.lock();
+        let is_needed =
+            |(key, _): &(IntentKey, u16)| unknown_keys.next_if_eq(key).is_some() || provisional_keys.contains(key);
+        (page.keys, page.indexes) = page.keys.drain(..).zip(page.indexes.drain(..)).filter(is_needed).unzip();
+        let (mut claims, now_us) = (state.claims.lock(), driver.get_monotonic_us());
+        *blocking_key = page.keys.iter().copied().rfind(|&key| claims.is_claimed(now_us, self.peer, key));
+        if blocking_key.is_none() {
+            claims.claim_keys(self.peer, &page.keys);
+            if is_idle {
+                claims.record_progress(now_us, self.peer);
+            }
+        }
+        blocking_key.is_none()
+    }
+}

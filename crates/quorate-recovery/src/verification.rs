@@ -1,0 +1,60 @@
+//! Compares each new block's landings with the peers, and copies those that this executor's scanner has overlooked,
+//! because its ledger node omitted them or it did not watch their fee payer.
+
+use std::io;
+
+use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter};
+use quorate_wire::{Clock, Phase, Selection};
+
+use crate::transfer::Transfer;
+use crate::{CatchUpStream, Host};
+
+const POLL_INTERVAL_US: u64 = 25_000;
+const RETRY_INTERVAL_US: u64 = 500_000;
+
+/// Runs for the life of the executor, once for each peer, so that a silent one delays no other. `connect` opens a stream to
+/// `peer`.
+pub async fn run_comparisons<S: CatchUpStream>(
+    host: &impl Host,
+    peer: ExecutorIndex,
+    connect: impl AsyncFn() -> io::Result<S>,
+) -> ! {
+    let (driver, blocks) = (host.get_driver(), &host.get_recovery_state().blocks);
+    let (mut open_stream, mut last_block) = (None, BlockTime::default());
+    loop {
+        driver.sleep(POLL_INTERVAL_US).await;
+        if !host.is_ready() || host.get_view().inactive.contains(peer) {
+            open_stream = None;
+            continue;
+        }
+        let (first_slot, followed) = {
+            let blocks = blocks.lock();
+            (blocks.get_first_uncompared_slot(peer), blocks.get_followed_block())
+        };
+        // The end stays until the peer has reached it, however far its scanner lags.
+        if last_block.slot < first_slot {
+            last_block = followed;
+        }
+        if last_block.slot < first_slot {
+            continue;
+        }
+        let comparison = async {
+            let mut stream = if let Some(stream) = open_stream.take() { stream } else { connect().await? };
+            let slots = first_slot..=last_block.slot;
+            let digest = blocks.lock().compute_digest(&slots);
+            let selection = Selection::Landings { filter: OutcomeFilter::from_slots(slots), digest };
+            let result = Transfer::new(host, peer, selection).run(&mut stream, host.create_request().await).await?;
+            io::Result::Ok((stream, result.reply))
+        };
+        let Ok((stream, reply)) = comparison.await else {
+            driver.sleep(RETRY_INTERVAL_US).await;
+            continue;
+        };
+        open_stream = Some(stream);
+        // A superseded process must learn that before its checkpoint passes the block.
+        host.merge_reply(reply.status).await;
+        if reply.status.phase == Phase::Active && reply.status.followed.slot >= last_block.slot {
+            blocks.lock().record_comparison(peer, last_block, host.get_cluster().get_quorum_size());
+        }
+    }
+}

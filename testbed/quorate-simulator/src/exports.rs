@@ -1,0 +1,78 @@
+//! Checks what an export would read from each executor. The rows before a checkpoint include those of every range that ends
+//! at or before it, so one sample covers all such ranges.
+
+use std::collections::BTreeSet;
+
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
+
+use crate::History;
+use crate::executor::Disk;
+use crate::history::IntentHistory;
+
+/// The load scenarios have larger stores, and are not sampled.
+const MAX_SAMPLED_OUTCOME_COUNT: usize = 1_000;
+
+/// The keys that one executor had before its checkpoint.
+#[derive(Clone, Debug)]
+pub struct ExportSample {
+    pub executor: ExecutorIndex,
+    pub checkpoint_slot: Slot,
+    retention_watermark: Slot,
+    keys: BTreeSet<IntentKey>,
+}
+
+impl History {
+    /// An export waits for a damaged record and for a provisional landing, so only their keys count.
+    pub(crate) fn record_export(
+        &mut self,
+        executor: ExecutorIndex,
+        disk: &Disk,
+        checkpoint_slot: Slot,
+        retention_watermark: Slot,
+    ) {
+        let store = &disk.store;
+        if store.outcomes.len() > MAX_SAMPLED_OUTCOME_COUNT {
+            return;
+        }
+        let intact = store.read_outcomes(0..store.outcomes.len());
+        let damaged_keys = store.damaged.keys().map(|&index| store.outcomes[index].key);
+        let keys = intact.iter().map(|outcome| outcome.key).chain(damaged_keys).collect();
+        self.export_samples.push(ExportSample { executor, checkpoint_slot, retention_watermark, keys });
+        for outcome in intact.into_iter().filter(|outcome| outcome.slot < checkpoint_slot && !outcome.is_provisional) {
+            let row = Outcome { voters: ExecutorSet::EMPTY, ..outcome };
+            let rows = &mut self.get_intent_mut(row.key).exported_rows;
+            if rows.iter().all(|(_, other)| *other != row) {
+                rows.push((executor, row));
+            }
+        }
+    }
+}
+
+pub(crate) fn check_exports(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    if let [first, second, ..] = intent.exported_rows.as_slice() {
+        return Err(format!("exported rows differ: {first:?} and {second:?}"));
+    }
+    if let Some((_, row)) = intent.exported_rows.first()
+        && row.get_block_time() != history.ledger.get_block_time(row.slot)
+    {
+        return Err(format!("time_ms is not the timestamp of the block: {row:?}"));
+    }
+    let is_slot_bound = intent.calls.iter().any(|call| call.request.flags.is_slot_bound);
+    let is_missing = |sample: &&ExportSample| {
+        let is_landing_due = history.iter_landings(key).any(|landing| {
+            landing.slot < sample.checkpoint_slot && (!is_slot_bound || landing.slot >= sample.retention_watermark)
+        });
+        // A member abstains from the refusal of an id whose pin has left its retention, and may miss the outcome.
+        let is_refusal_due = intent.stored_refusals.iter().any(|refusal| {
+            let is_retained = !refusal.is_slot_bound || refusal.pinned_slot >= Some(sample.retention_watermark);
+            refusal.slot < sample.checkpoint_slot && is_retained
+        });
+        (is_landing_due || is_refusal_due) && !sample.keys.contains(&key)
+    };
+    match history.export_samples.iter().find(is_missing) {
+        Some(ExportSample { executor, checkpoint_slot, .. }) => {
+            Err(format!("executor={executor} exports no row before checkpoint_slot={checkpoint_slot}"))
+        }
+        None => Ok(()),
+    }
+}
