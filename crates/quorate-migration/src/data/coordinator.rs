@@ -18,6 +18,8 @@ pub struct Coordinator<'a> {
     pub work_directory: &'a Path,
     pub lifetime_slots: Slot,
     pub period_s: u64,
+    /// Those with a cap.
+    pub budgets: &'a [quorate_types::Budget],
 }
 
 impl Coordinator<'_> {
@@ -46,7 +48,11 @@ impl Coordinator<'_> {
             is_stopped: disks.iter().any(|disk| disk.is_stopped),
             names: disks.iter().flat_map(|disk| disk.names.iter().cloned()).collect(),
             period_start_s,
-            sums: merger.list_largest_sums(),
+            sums: merger
+                .list_largest_sums()
+                .into_iter()
+                .filter(|&(budget, _)| self.budgets.contains(&super::target::convert_budget(budget)))
+                .collect(),
         };
         broadcast_message(channels, &state)?;
         send_items(channels, sorter.iter_sorted()?.map_ok(|united| united.outcome))?;

@@ -55,6 +55,7 @@ pub fn migrate_data_directory(config: &ExecutorConfig) -> anyhow::Result<()> {
             fee_payers: config.fee_payers.iter().map(|entry| entry.address.0).collect(),
             lifetime_slots: config.settings.lifetime_slots,
             period_s: config.document.limits.period_s,
+            budgets: quorate_transaction::list_all_caps(&config.document.limits).iter().map(|cap| cap.budget).collect(),
         };
         migration.run()
     };
@@ -72,6 +73,8 @@ struct Migration<'a> {
     fee_payers: Vec<[u8; 32]>,
     lifetime_slots: Slot,
     period_s: u64,
+    /// Those with a cap. The released formats count the others too.
+    budgets: Vec<quorate_types::Budget>,
 }
 
 impl Migration<'_> {
@@ -122,6 +125,7 @@ impl Migration<'_> {
             work_directory: self.installation.get_work_directory(),
             lifetime_slots: self.lifetime_slots,
             period_s: self.period_s,
+            budgets: &self.budgets,
         };
         std::thread::scope(|scope| {
             let thread = scope

@@ -108,7 +108,7 @@ fn convert_outcome(released: &ReleasedOutcome) -> anyhow::Result<Outcome> {
     })
 }
 
-fn convert_budget(released::Budget { token, resource }: released::Budget) -> Budget {
+pub fn convert_budget(released::Budget { token, resource }: released::Budget) -> Budget {
     let resource = match resource {
         released::Resource::Fee => Resource::Fee,
         released::Resource::Transfer => Resource::Transfer,

@@ -172,6 +172,7 @@ impl Fixture {
             fee_payers: Vec::new(),
             lifetime_slots: 8,
             period_s: 86_400,
+            budgets: Vec::new(),
         };
         let installations =
             Vec::from_iter((0..NAMES.len()).map(|i| Installation::lock(&self.get_data_dir(i)).unwrap()));

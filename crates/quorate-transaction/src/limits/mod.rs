@@ -97,7 +97,8 @@ impl PolicyTable {
     }
 }
 
-fn list_all_caps(limits: &Limits) -> Vec<Cap> {
+/// Returns the caps of the cluster and of every token.
+pub fn list_all_caps(limits: &Limits) -> Vec<Cap> {
     let token_caps =
         limits.tokens.iter().flat_map(|(name, own)| list_caps(Some(name), &own.apply_to(&Limits::default())));
     list_caps(None, limits).into_iter().chain(token_caps).collect()
