@@ -1,13 +1,41 @@
 //! Sequences of faults that independent draws would seldom produce. The generator adds its other faults on top.
 
-use quorate_types::ExecutorSet;
+use quorate_types::{ExecutorSet, TokenId};
 use rand::Rng;
 
 use super::Scenario;
 use super::generator::{Generator, choose};
-use crate::{FaultKind, RollbackScope, SECOND};
+use crate::{FaultKind, Pin, RollbackScope, SECOND, Trigger};
+
+/// No other trigger of a scenario has a number from here on.
+const CAPPED_INTENT_NUMBER: u64 = 1 << 20;
 
 impl Generator {
+    /// Adds many intents of `token`, half of them from two bots, while changing minorities miss the messages about them.
+    /// Returns about what they transfer.
+    pub(super) fn add_capped_load(&mut self, scenario: &mut Scenario, token: TokenId) -> u64 {
+        let intent_count = self.random.random_range(10..50);
+        for intent_number in (CAPPED_INTENT_NUMBER..).take(intent_count as usize) {
+            let (time_us, window_ms) = (self.draw_time_us(), choose(&mut self.random, &[300, 1_000]));
+            for bot_index in 0..self.random.random_range(1..=2) {
+                let trigger = Trigger {
+                    pin: if bot_index == 0 { Pin::Default(0) } else { Pin::First { is_unchanged: true } },
+                    window_ms,
+                    token: Some(token),
+                    executors: Some(self.draw_executors(1)),
+                    ..Trigger::new(intent_number, 0)
+                };
+                scenario.add_trigger(time_us + bot_index * self.random.random_range(0..self.scale_us), trigger);
+            }
+        }
+        for _ in 0..self.random.random_range(0..6) {
+            let loss = FaultKind::MessageLoss { peers: self.draw_executors(self.executor_count / 2) };
+            let (senders, start_us) = (self.draw_executors(self.executor_count / 2 + 1), self.draw_time_us());
+            scenario.add_fault(start_us, self.draw_duration_us(SECOND), loss.with_targets(senders.iter()));
+        }
+        2 * intent_count
+    }
+
     fn get_all_executors(&self) -> ExecutorSet {
         ExecutorSet::from_count(self.executor_count)
     }

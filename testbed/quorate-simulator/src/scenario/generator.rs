@@ -216,14 +216,16 @@ impl Generator {
     fn add_tokens(&mut self, scenario: &mut Scenario) {
         let [capped, other] = ["capped", "other"].map(TokenId::from_name);
         let (maximum, period_s) = (self.random.random_range(3..20), choose(&mut self.random, &[1, 2, 86_400, 86_400]));
-        scenario.settings.cap =
-            Some(CapSettings { token: choose(&mut self.random, &[Some(capped), None]), maximum, period_s });
+        let token = choose(&mut self.random, &[Some(capped), None]);
         for (_, step) in &mut scenario.steps {
             if let Step::Fire(trigger) = step {
                 trigger.token = Some(choose(&mut self.random, &[capped, capped, other]));
                 trigger.compute_unit_price = NonZeroU8::new(choose(&mut self.random, &[0, 0, 1, 2]));
             }
         }
+        let load = if self.random.random_bool(0.5) { self.add_capped_load(scenario, capped) } else { 0 };
+        let maximum = maximum + self.random.random_range(0..=load);
+        scenario.settings.cap = Some(CapSettings { token, maximum, period_s });
     }
 
     fn add_documents(&mut self, scenario: &mut Scenario) {
