@@ -36,6 +36,11 @@ impl Accounts {
         })
     }
 
+    /// Returns whether this executor may reserve free units for `charge`, of a version that expires at `expiry_slot`.
+    pub fn may_reserve_charge(&mut self, charge: &Charge, expiry_slot: Slot) -> bool {
+        iter_amounts(charge).all(|(id, _)| self.open_account(id).is_some() && self.may_reserve(id, expiry_slot))
+    }
+
     /// Assesses a claim of this executor for `charge`, which with `is_new` counts toward its recent demand.
     pub fn assess_headroom(
         &mut self,

@@ -106,6 +106,10 @@ impl Claims {
             let (signature_head, expiry_slot) = ((&transaction.signature).into(), transaction.expiry_slot);
             let reservation = Reservation { check, signature_head, expiry_slot, claim: proposal.claim.clone() };
             let is_reserved = records.reservations.try_reserve(lock.get_accounts(), reservation, proposal.number);
+            // Only a lack of units counts as a decline.
+            if !is_reserved && !lock.get_accounts().may_reserve_charge(&transaction.charge, expiry_slot) {
+                break;
+            }
             (proposal.is_reserved, has_reserved) = (Some(is_reserved), has_reserved || is_reserved);
         }
         has_reserved
