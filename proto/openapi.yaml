@@ -284,7 +284,7 @@ paths:
         "200":
           description: >-
             It would land, apart from the problems stopped, configuration_differs, divergent, builds_differ, not_landing and
-            cap_spent, and unfunded_fee_payer while another fee payer is funded.
+            cap_spent, cap_unchecked, and unfunded_fee_payer while another fee payer is funded.
           content:
             text/plain:
               schema: { type: string }

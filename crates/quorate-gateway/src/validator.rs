@@ -194,6 +194,9 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
     match rejection {
         Rejection::Overloaded => ErrorCode::Overloaded.with_message("this executor is overloaded"),
         Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),
+        Rejection::CapUnchecked => {
+            ErrorCode::Recovering.with_message("too few executors know what a cap has left; start a further one")
+        }
         Rejection::NoQuorum => {
             ErrorCode::NoQuorum.with_message("this executor reaches no quorum, and has not started the intent")
         }

@@ -69,9 +69,10 @@ impl WaitingCall {
             // After the deadline an SDK takes this rejection for proof that the executor has not started a backup.
             Rejection::TableUnavailable if has_expired => true,
             // Without a quorum the read would take the whole wait, and the client must turn to another executor at once.
-            Rejection::StaleFeed | Rejection::LedgerUnavailable | Rejection::TableUnavailable => {
-                has_quorum && self.may_have_outcome(service)
-            }
+            Rejection::StaleFeed
+            | Rejection::CapUnchecked
+            | Rejection::LedgerUnavailable
+            | Rejection::TableUnavailable => has_quorum && self.may_have_outcome(service),
             // The engine has read its store.
             Rejection::NoQuorum => false,
             // A read gets the same rejection.

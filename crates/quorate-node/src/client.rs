@@ -144,6 +144,10 @@ impl<D: Driver> Node<D> {
             if is_expired { Ok(()) } else { Err(Rejection::Stopped) }
         } else if is_pin_stale {
             Err(Rejection::StaleFeed)
+        } else if self.spending.lacks_checked_quorum(request.token)
+            && request.deadline_ms >= self.get_cluster_time_us() / 1000
+        {
+            Err(Rejection::CapUnchecked)
         } else {
             Ok(())
         }

@@ -31,7 +31,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
-use quorate_types::{Cap, CapId, ExecutorIndex, ExecutorSet, PeriodCaps, PeriodSchedule, Slot};
+use quorate_types::{Cap, CapId, ExecutorIndex, ExecutorSet, PeriodCaps, PeriodSchedule, Slot, TokenId};
 use quorate_wire::{AccountId, Claim, SumPosition};
 
 use self::account::Account;
@@ -48,11 +48,14 @@ pub use self::sums::{CapUsage, UnsummedLandings};
 pub struct SpendingMeter {
     accounts: Mutex<Accounts>,
     has_had_caps: AtomicBool,
+    /// Whether [`Self::lacks_checked_quorum`] holds for any token.
+    has_blocked_cap: AtomicBool,
 }
 
 impl SpendingMeter {
     pub fn new(own_index: ExecutorIndex, executor_count: usize) -> Self {
-        Self { accounts: Mutex::new(Accounts::new(own_index, executor_count)), has_had_caps: AtomicBool::new(false) }
+        let accounts = Mutex::new(Accounts::new(own_index, executor_count));
+        Self { accounts, has_had_caps: AtomicBool::new(false), has_blocked_cap: AtomicBool::new(false) }
     }
 
     pub fn lock_accounts(&self) -> MutexGuard<'_, Accounts> {
@@ -70,6 +73,17 @@ impl SpendingMeter {
     /// Returns false if no build of this process has a charge.
     pub fn has_had_caps(&self) -> bool {
         self.has_had_caps.load(Ordering::Acquire)
+    }
+
+    /// Must follow each change of the peers or of their checks.
+    pub fn publish_checks(&self, accounts: &Accounts) {
+        self.has_blocked_cap.store(accounts.iter_blocked_caps().next().is_some(), Ordering::Relaxed);
+    }
+
+    /// Returns whether a quorum is active, but too few of its executors are checked for a cap of the cluster or of `token`.
+    pub fn lacks_checked_quorum(&self, token: Option<TokenId>) -> bool {
+        self.has_blocked_cap.load(Ordering::Relaxed)
+            && self.lock_accounts().iter_blocked_caps().any(|cap| [None, token].contains(&cap.budget.token))
     }
 
     pub fn list_usage(&self) -> Vec<CapUsage> {
@@ -135,6 +149,12 @@ impl Accounts {
     /// Returns whether there is neither a cap nor the account of a removed one.
     pub fn is_empty(&self) -> bool {
         self.caps.is_empty() && self.by_id.is_empty()
+    }
+
+    /// Returns each cap with its account in the period of the verified block.
+    fn iter_present_accounts(&self) -> impl Iterator<Item = (&Cap, AccountId)> {
+        let period_start_s = self.schedule.find_period(self.verified_time_s).start;
+        self.caps.iter().map(move |(&id, cap)| (cap, AccountId { period_start_s, cap: id }))
     }
 
     /// Returns `None` for a discarded period.

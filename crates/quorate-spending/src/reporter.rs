@@ -117,8 +117,7 @@ impl Accounts {
     /// Opens the unchecked accounts of the present period, so that their checks precede the first intent. Returns whether
     /// there is one.
     fn open_unchecked_accounts(&mut self) -> bool {
-        let period_start_s = self.schedule.find_period(self.verified_time_s).start;
-        let ids = self.caps.keys().map(|&cap| AccountId { period_start_s, cap });
+        let ids = self.iter_present_accounts().map(|(_, id)| id);
         let ids = ids.filter(|&id| !self.is_checked(id)).collect_vec();
         ids.iter().filter(|&&id| self.open_account(id).is_some()).count() > 0
     }

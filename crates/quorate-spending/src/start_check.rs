@@ -7,7 +7,7 @@
 //!
 //! A period that starts after the expiry of all lost reservations needs no check.
 
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{Cap, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{AccountId, AccountPage, SpendingCopy, SpendingRecord};
 
 use crate::Accounts;
@@ -80,6 +80,20 @@ impl Accounts {
         self.is_start_checked()
             || self.start_check.lost_time_s.is_some_and(|time_s| id.period_start_s > time_s)
             || self.by_id.get(&id).is_some_and(|account| account.check.has_passed)
+    }
+
+    pub fn has_unchecked_cap(&self) -> bool {
+        self.iter_present_accounts().any(|(_, id)| !self.is_checked(id))
+    }
+
+    /// Returns the caps for which only the checks keep the active executors from a quorum.
+    pub(crate) fn iter_blocked_caps(&self) -> impl Iterator<Item = &Cap> {
+        let is_blocked = |&(_, id): &(&Cap, AccountId)| {
+            let unchecked = self.by_id.get(&id).map_or(ExecutorSet::EMPTY, |account| account.check.held_for);
+            (self.active_peers - unchecked).len() + usize::from(self.is_checked(id)) < self.quorum_size
+        };
+        let has_quorum = self.active_peers.len() + 1 >= self.quorum_size;
+        self.iter_present_accounts().filter(move |_| has_quorum).filter(is_blocked).map(|(cap, _)| cap)
     }
 
     /// Returns the state for a starting peer. The caller has stored that peer's incarnation, and has then listed the

@@ -57,6 +57,8 @@ pub enum Rejection {
     StaleFeed,
     /// This executor hears no quorum, and a retry with a newer default pin could still land.
     NoQuorum,
+    /// Too few executors know what a cap of the request's token has left.
+    CapUnchecked,
     /// The id's outcome may be in a damaged record, which awaits its repair.
     Damaged,
     /// Too few executors can read the ledger, or none can send to it.

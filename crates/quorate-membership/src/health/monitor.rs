@@ -54,6 +54,7 @@ pub struct HealthInput {
     pub has_separate_send_path: bool,
     pub is_fee_payer_pending: bool,
     pub is_cap_spent: bool,
+    pub is_cap_unchecked: bool,
     pub has_disabled_strategy: bool,
     /// The path for submissions works, as far as the ledger connection can tell without a transaction.
     pub accepts_submissions: bool,
@@ -160,6 +161,7 @@ impl HealthMonitor {
         conditions.insert_if(input.is_ready && input.is_fee_payer_pending, Condition::FeePayerPending);
         conditions.insert_if(input.is_stopped, Condition::Stopped);
         conditions.insert_if(input.is_cap_spent, Condition::CapSpent);
+        conditions.insert_if(input.is_cap_unchecked, Condition::CapUnchecked);
         conditions.insert_if(input.has_disabled_strategy, Condition::StrategyDisabled);
         conditions.insert_if(input.backlog_us > cluster.settings.suspicion_timeout_us, Condition::Slow);
         conditions.insert_if(input.backlog_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);

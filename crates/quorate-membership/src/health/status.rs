@@ -5,8 +5,8 @@ use quorate_wire::{Cluster, Condition, ConditionEffect, HealthReport, HealthStat
 
 /// Conditions that an operator or a single bot can cause. Another executor would do no better under them, so they do
 /// not affect [`HealthStatus::is_ready`].
-const IGNORED_FOR_READINESS: [Condition; 4] =
-    [Condition::Stopped, Condition::Divergent, Condition::NotLanding, Condition::CapSpent];
+const IGNORED_FOR_READINESS: [Condition; 5] =
+    [Condition::Stopped, Condition::Divergent, Condition::NotLanding, Condition::CapSpent, Condition::CapUnchecked];
 
 /// The ledger's failures, apart from those of the path for submissions.
 const READ_FAILURES: [Condition; 3] = [Condition::LedgerUnreachable, Condition::StaleFeed, Condition::LedgerStalled];
