@@ -44,7 +44,7 @@ define_refusal_reasons! {
     StrategyDeclined = 23, "strategy_declined", "A custom strategy found nothing to do at the pinned slot.";
     AccountNotWatched = 29, "account_not_watched", "An account that the action reads is not in `ledger.watched_accounts`.";
     StrategyPanicked = 30, "strategy_panicked", "A custom strategy panicked on the request.";
-    PeriodLimitExceeded = 31, "period_limit_exceeded", "The transaction would exceed a cap on the fees or transfers of the current period.";
+    PeriodLimitExceeded = 31, "period_limit_exceeded", "The transaction would exceed a cap in its pinned block's period.";
     SignerNotAllowed = 32, "signer_not_allowed", "The transaction needs a signature of an authority that the limits do not allow.";
     ActionNotAllowed = 33, "action_not_allowed", "The action's kind or custom strategy is not in `allowed_actions`.";
     RecipientNotAllowed = 34, "recipient_not_allowed", "The transaction pays an address that is neither the cluster's own nor in `allowed_recipients`.";
