@@ -243,6 +243,19 @@ def test_partitioned_executor_shows_no_rate_of_the_cluster(page: Page, cluster: 
     expect(find_figure(page, "refused/s")).to_have_text("0")
 
 
+def test_page_shows_a_removed_member_until_it_has_joined(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    cell = page.locator("#regions tr", has_text="ap-northeast-1").locator("td").nth(2)
+    expect(cell).to_have_text("yes")
+    run_quorate(cluster, "fault", "partition", "ap-northeast-1")
+    # A refusal needs every member.
+    assert submit_example(cluster, "removes-a-member", "--pinned-slot", "200")["status"] == "refused"
+    expect(cell).to_have_text("no")
+    expect(find_figure(page, "Members in epoch")).to_have_text("4 of 5")
+    run_quorate(cluster, "heal")
+    expect(cell).to_have_text("yes")
+
+
 def test_delayed_executor_names_itself_and_its_verdict_agrees_with_what_lands(page: Page, cluster: Cluster) -> None:
     sign_in(page, cluster.description["api_token"])
     run_quorate(cluster, "fault", "delay", "us-east-1", "--delay-ms=200")

@@ -46,12 +46,16 @@ interface ExecutorStatus {
   time_ms: number;
   last_alarm?: string | null;
   recovery_wait?: string | null;
+  epoch: number;
+  members: string[];
+  synced_members: string[];
   ledger: {
     feed_lag_slots: number;
     rejection_counts: Record<string, number>;
     send_failure_counts: Record<string, number>;
     errors: string[];
     fee_payer_balances: Record<string, number>;
+    record_payer_balance?: number | null;
   };
   configuration: {
     hash: string;
@@ -91,6 +95,7 @@ interface Explanation {
     execution_error?: string | null;
     signature?: string | null;
     slot?: number | null;
+    solana_slot?: number | null;
     pinned_slot?: number | null;
     voters: string[];
     reason?: string | null;

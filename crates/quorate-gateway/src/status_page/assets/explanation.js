@@ -33,6 +33,7 @@ function createOutcomeTable({ outcome, mismatches, reason_description, timeline 
     ["Signature", outcome?.signature],
     ["Pinned slot", outcome?.pinned_slot],
     ["Landing slot", outcome?.slot],
+    ["Solana slot", outcome?.solana_slot],
     ["Voters", outcome?.voters.join(", ")],
     ...mismatches.map(({ executor, field }) => ["Mismatch", `${executor} differs in ${field}`]),
   ];

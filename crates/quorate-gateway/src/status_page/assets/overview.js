@@ -81,6 +81,7 @@ function renderFigures(status, interval, windowMs) {
     ["Cluster: refused/s", formatCount(interval?.refusedPerS), interval?.refusedPerS ? "warning" : ""],
     ["Answer p99 here", p99Ms === undefined ? "–" : p99Text, (p99Ms ?? 0) > windowMs ? "warning" : ""],
     ["Quorum margin", String(status.quorum_margin), status.quorum_margin > 0 ? "" : "error"],
+    [`Members in epoch ${formatCount(status.epoch)}`, `${status.members.length} of ${status.peers.length + 1}`, ""],
     ["Open intents here", formatCount(status.open_intent_count), ""],
     ["Ledger slot", formatCount(status.newest_slot), ""],
     ["Ledger round trip", formatMilliseconds(status.ledger_round_trip_ms), ""],
@@ -89,6 +90,15 @@ function renderFigures(status, interval, windowMs) {
     createElement("div", "panel", createElement("dt", "", label), createElement("dd", className, text)),
   );
   renderChildren("figures", ...panels);
+}
+
+/**
+ * @param {ExecutorStatus} status
+ * @param {string} name
+ */
+function describeMembership({ members, synced_members }, name) {
+  if (synced_members.includes(name)) return "yes";
+  return createElement("span", "warning", members.includes(name) ? "joining" : "no");
 }
 
 /**
@@ -107,6 +117,7 @@ function renderRegions(status, staleAgeMs) {
     const rows = members.map((executor) => [
       executor.name,
       createElement("span", HEALTH_CLASSES[executor.health] ?? "error", executor.health),
+      describeMembership(status, executor.name),
       executor === ownStatus ? "this one" : formatMilliseconds(executor.round_trip_ms),
       formatMilliseconds(executor.clock_offset_ms),
       formatCount(executor.slot_lag),
@@ -114,7 +125,7 @@ function renderRegions(status, staleAgeMs) {
     const errors = members
       .filter((executor) => executor.handshake_error)
       .map((executor) => createElement("p", "error", `${executor.name}: ${executor.handshake_error}`));
-    const table = createTable(["Executor", "Health", "Round trip", "Clock", "Lag"], rows);
+    const table = createTable(["Executor", "Health", "Member", "Round trip", "Clock", "Lag"], rows);
     return createElement("div", "panel", createElement("h2", "", regionName), table, ...errors);
   });
   renderChildren("regions", ...panels);
@@ -188,6 +199,7 @@ function renderLedger({ ledger, ledger_send_count, failed_count }) {
     ...listCounts("Not sent by this executor", ledger.send_failure_counts),
   ];
   const balanceRows = Object.entries(ledger.fee_payer_balances).map(([address, lamports]) => [address, formatCount(lamports)]);
+  if (typeof ledger.record_payer_balance === "number") balanceRows.push(["Record payer", formatCount(ledger.record_payer_balance)]);
   renderChildren(
     "ledger",
     createTable(["Transactions", "Since this executor started"], rows),
