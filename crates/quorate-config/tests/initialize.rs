@@ -87,6 +87,10 @@ fn secrets_that_others_can_read_are_refused() {
     assert_error(config.load_peer_key(), "peer-key.json: mode 640");
     assert_error(config.load_api_identity(), "api-key.pem: mode 640");
     assert_error(ClientConfig::load(&client_path).unwrap().load_token(), "token: mode 640");
+    for (mode, is_accepted) in [(0o440, true), (0o444, false), (0o460, false)] {
+        fs::set_permissions(config.base_directory.join("peer-key.json"), fs::Permissions::from_mode(mode)).unwrap();
+        assert_eq!(config.load_peer_key().is_ok(), is_accepted, "mode={mode:o}");
+    }
 }
 
 #[test]

@@ -17,7 +17,9 @@ pub enum ConfigError {
     Syntax(String),
     #[error("{key} = {value}: {requirement}")]
     InvalidValue { key: String, value: String, requirement: String },
-    #[error("mode {mode:03o} gives other users access to a secret; run `chmod 600` on the file")]
+    #[error(
+        "mode {mode:03o} gives other users access to a secret; run `chmod 600` on the file, or `chmod 440` if its group must read it"
+    )]
     UnsafePermissions { mode: u32 },
     #[error("{}: {error}", hide_urls(&path.to_string_lossy()))]
     InFile { path: PathBuf, error: Box<ConfigError> },

@@ -12,6 +12,8 @@ use super::token::TOKEN_PREFIX;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
+/// Container platforms mount a secret read-only for a group of the process. No umask gives a new file this mode.
+const MOUNTED_SECRET_MODE: u32 = 0o440;
 /// The version of every generated TOML file.
 pub const FORMAT_VERSION: u32 = 1;
 
@@ -24,8 +26,8 @@ pub fn read_text(path: &Path) -> Result<String, ConfigError> {
     read_open_file(File::open(path).with_path(path)?).with_path(path)
 }
 
-/// Like [`read_text`], but refuses a file that anyone except its owner can access. If `path` does not exist, it
-/// reads the systemd credential that has its file name, whose permissions are systemd's concern.
+/// Like [`read_text`], but refuses a file that anyone except its owner can access, unless its mode is 440. If `path`
+/// does not exist, it reads the systemd credential that has its file name, whose permissions are systemd's concern.
 pub fn read_secret_text(path: &Path) -> Result<String, ConfigError> {
     if let (Some(directory), Some(file_name)) = (std::env::var_os("CREDENTIALS_DIRECTORY"), path.file_name())
         && let credential_path = Path::new(&directory).join(file_name)
@@ -36,7 +38,7 @@ pub fn read_secret_text(path: &Path) -> Result<String, ConfigError> {
     }
     let file = File::open(path).with_path(path)?;
     let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    if mode & 0o077 != 0 && mode != MOUNTED_SECRET_MODE {
         return Err(ConfigError::UnsafePermissions { mode }).with_path(path);
     }
     read_open_file(file).with_path(path)
