@@ -175,6 +175,19 @@ async fn apply_exits_with_3_without_a_quorum_and_the_document_spreads_by_itself(
 }
 
 #[tokio::test]
+async fn limit_that_was_applied_without_two_executors_holds_at_their_return() {
+    let cluster = TestCluster::start().await;
+    let copy = copy_cluster_directory(&cluster);
+    apply_fault(&cluster, FaultKind::Kill, &["us-east"]);
+    edit_cluster_file(copy.path(), add_transfer_limit);
+    assert_apply(copy.path(), &["--timeout-s=60"], 0, "in force");
+    assert_eq!(cluster.get(2, "/v1/status").await.1["members"].as_array().unwrap().len(), 3);
+    cluster.cluster.heal(&[]).unwrap();
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    assert_limit_holds(&cluster, 0..2, "returned").await;
+}
+
+#[tokio::test]
 async fn outdated_copy_of_the_directory_lifts_no_limit_even_with_a_higher_version() {
     let cluster = TestCluster::start().await;
     let (root, copy) = (get_root(&cluster), copy_cluster_directory(&cluster));
