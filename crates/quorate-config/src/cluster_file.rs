@@ -149,15 +149,16 @@ impl ClusterFile {
         let machine_count = self.get_machines().count();
         check_value([3, 5, 7].contains(&machine_count), "number of machines", machine_count, "expected 3, 5 or 7")?;
         self.get_machines().try_for_each(Machine::validate)?;
-        let routes: Vec<_> = self.get_machines().map(Machine::get_public_addresses).collect();
-        check_unique("address and peer_port", routes.iter().map(|route| route.peer))?;
-        let tcp_addresses = routes.iter().flat_map(|route| [route.api, route.catch_up]);
+        let addresses: Vec<_> = self.get_machines().map(Machine::get_public_addresses).collect();
+        check_unique("address and peer_port", addresses.iter().map(|[peer, ..]| peer))?;
+        let tcp_addresses = addresses.iter().flat_map(|[_, catch_up, api]| [api, catch_up]);
         check_unique("address and api_port or catch_up_port", tcp_addresses)
     }
 
     fn build_executor_plans(&self, topology: &Topology) -> Result<Vec<ExecutorPlan>, ConfigError> {
-        let routes: Vec<_> = self.get_machines().map(Machine::get_public_addresses).collect();
-        let is_local = routes[0].peer.ip().is_loopback();
+        // All plans have the same routes, so no executor gets a `[[route]]`.
+        let routes: Vec<_> = self.get_machines().map(Machine::get_listen_addresses).collect();
+        let is_local = self.get_machines().take(1).all(|machine| machine.address.is_loopback());
         let default_data_root = (!is_local).then_some(Path::new(DEFAULT_DATA_ROOT));
         let data_root = self.data_root.as_deref().or(default_data_root);
         if let Some(path) = data_root {
@@ -165,7 +166,7 @@ impl ClusterFile {
         }
         let build_plan = |(index, machine): (usize, &Machine)| {
             let requirement = "expected loopback addresses for all machines or for none";
-            check_value(machine.address.is_loopback() == is_local, "address", machine.address, requirement)?;
+            check_value(machine.address.is_loopback() == is_local, "address", &machine.address, requirement)?;
             let region_name = topology.get_region_name(topology.get_region_index(index));
             let mut ledger = self.regions[region_name].ledger.clone().or(self.ledger.clone()).ok_or_else(|| {
                 ConfigError::from_message(format_args!("missing table [ledger] or [regions.{region_name}.ledger]"))
@@ -174,6 +175,7 @@ impl ClusterFile {
             Ok(ExecutorPlan {
                 listen: machine.get_listen_addresses(),
                 routes: routes.clone(),
+                host: Some(machine.address.clone()),
                 ledger,
                 api_url: machine.get_api_url(),
                 remote_data_dir: data_root.map(|root| root.join(&topology.get_executor_names()[index])),

@@ -1,6 +1,5 @@
 //! The cluster document: everything that all executors share, and that `quorate apply` changes without a restart.
 
-use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use quorate_rules::DocumentId;
@@ -13,6 +12,7 @@ use crate::certificates::{CertificateHash, format_machine_name};
 use crate::client_config::parse_api_host;
 use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, check_destination, check_range, check_unique, check_value};
+use crate::host::HostAddress;
 use crate::keys::PublicKey;
 use crate::tokens::{TokenHash, TokenSet};
 use crate::topology::Topology;
@@ -60,8 +60,8 @@ pub struct PartitionRange {
 #[serde(deny_unknown_fields)]
 pub struct MemberAddresses {
     /// Datagrams go to this address, and are accepted only from it.
-    pub peer_address: SocketAddr,
-    pub catch_up_address: SocketAddr,
+    pub peer_address: HostAddress,
+    pub catch_up_address: HostAddress,
     pub api_url: String,
 }
 
@@ -69,8 +69,8 @@ pub struct MemberAddresses {
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub name: String,
-    pub peer_address: SocketAddr,
-    pub catch_up_address: SocketAddr,
+    pub peer_address: HostAddress,
+    pub catch_up_address: HostAddress,
     pub api_url: String,
     pub peer_public_key: PublicKey,
     pub certificate_sha256: CertificateHash,
@@ -129,13 +129,19 @@ impl Group {
         check_value(names == expected, "executors", &names, format_args!("the topology has {expected:?}"))?;
         for Member { name, peer_address, catch_up_address, api_url, .. } in &self.executors {
             parse_api_host(&format!("executor {name}: api_url"), api_url)?;
-            check_destination(format_args!("executor {name}: peer_address"), *peer_address)?;
-            check_destination(format_args!("executor {name}: catch_up_address"), *catch_up_address)?;
-            let has_same_family = peer_address.is_ipv4() == self.executors[0].peer_address.is_ipv4();
+            for (key, address) in [("peer_address", peer_address), ("catch_up_address", catch_up_address)] {
+                let key = format!("executor {name}: {key}");
+                address.get_socket_address().map_or(Ok(()), |address| check_destination(key, address))?;
+            }
+            let first = self.executors.iter().find_map(|member| member.peer_address.get_socket_address());
+            let has_same_family = peer_address
+                .get_socket_address()
+                .zip(first)
+                .is_none_or(|(own, first)| own.is_ipv4() == first.is_ipv4());
             let key = format_args!("executor {name}: peer_address");
             check_value(has_same_family, key, peer_address, "expected one IP version for all executors")?;
         }
-        check_unique("peer_address", self.executors.iter().map(|member| member.peer_address))?;
+        check_unique("peer_address", self.executors.iter().map(|member| &member.peer_address))?;
         check_unique("peer_public_key", self.executors.iter().map(|member| member.peer_public_key))?;
         check_unique("certificate_sha256", self.executors.iter().map(|member| member.certificate_sha256))
     }

@@ -68,13 +68,14 @@ impl ExecutorConfig {
         })?;
         let mut executors = group.executors.clone();
         for member in &mut executors {
-            member.peer_address = file.resolve_address(member.peer_address);
-            member.catch_up_address = file.resolve_address(member.catch_up_address);
-            let has_same_family = member.peer_address.is_ipv4() == file.listen.peer.is_ipv4();
+            member.peer_address = file.apply_routes(&member.peer_address);
+            member.catch_up_address = file.apply_routes(&member.catch_up_address);
+            let has_same_family =
+                member.peer_address.get_socket_address().is_none_or(|own| own.is_ipv4() == file.listen.peer.is_ipv4());
             let key = format_args!("executor {}: peer_address", member.name);
-            check_value(has_same_family, key, member.peer_address, "expected the IP version of listen.peer")?;
+            check_value(has_same_family, key, &member.peer_address, "expected the IP version of listen.peer")?;
         }
-        check_unique("the peer_address after [[route]]", executors.iter().map(|member| member.peer_address))?;
+        check_unique("the peer_address after [[route]]", executors.iter().map(|member| &member.peer_address))?;
         Ok(Self { executors, topology: group.topology.clone(), file, document, base_directory })
     }
 

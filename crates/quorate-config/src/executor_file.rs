@@ -9,6 +9,7 @@ use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, WithPath, check_destination, check_range, check_unique, check_value};
 use crate::fee_payers::{FeePayerEntry, validate_fee_payers};
 use crate::files::{parse_toml, read_text, write_toml};
+use crate::host::HostAddress;
 use crate::layout::{CA_FILE, DOCUMENT_FILE};
 use crate::ledger::LedgerConfig;
 use crate::settings::Settings;
@@ -29,18 +30,18 @@ pub struct ExecutorAddresses {
 }
 
 /// This executor reaches the cluster document's `address` at `via`, such as a tunnel's end or an internal address.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Route {
-    pub address: SocketAddr,
+    pub address: HostAddress,
     pub via: SocketAddr,
 }
 
 impl Route {
     /// Returns the routes with which an executor that listens for `addresses` is reached at `actual`.
     pub fn list_between(addresses: [SocketAddr; 2], actual: [SocketAddr; 2]) -> impl Iterator<Item = Self> {
-        let routes = addresses.into_iter().zip(actual).map(|(address, via)| Self { address, via });
-        routes.filter(|route| route.address != route.via)
+        let pairs = addresses.into_iter().zip(actual).filter(|(address, via)| address != via);
+        pairs.map(|(address, via)| Self { address: address.into(), via })
     }
 }
 
@@ -157,7 +158,7 @@ impl ExecutorFile {
         check_unique("the address of a fee_payer, an authority or another key", addresses)
     }
 
-    pub(crate) fn resolve_address(&self, address: SocketAddr) -> SocketAddr {
-        self.routes.iter().find(|route| route.address == address).map_or(address, |route| route.via)
+    pub(crate) fn apply_routes(&self, address: &HostAddress) -> HostAddress {
+        self.routes.iter().find(|route| route.address == *address).map_or(address.clone(), |route| route.via.into())
     }
 }

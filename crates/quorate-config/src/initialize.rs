@@ -14,6 +14,7 @@ use crate::executor_config::ExecutorConfig;
 use crate::executor_file::{ExecutorAddresses, ExecutorFile, IdentityFiles, Route, TlsFiles};
 use crate::fee_payers::FeePayerEntry;
 use crate::files::{read_text, write_text};
+use crate::host::Host;
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey, generate_secret_bytes};
 use crate::layout::ClusterLayout;
 use crate::ledger::LedgerConfig;
@@ -30,6 +31,8 @@ pub struct ExecutorPlan {
     pub listen: ExecutorAddresses,
     /// The addresses at which this executor reaches each executor, itself included, by executor index.
     pub routes: Vec<ExecutorAddresses>,
+    /// The host in the cluster document, instead of the IP address of this executor's own entry in `routes`.
+    pub host: Option<Host>,
     pub ledger: LedgerConfig,
     /// The URL that bots use. `https` turns on API TLS.
     pub api_url: String,
@@ -42,7 +45,9 @@ impl ExecutorPlan {
     /// Returns the addresses of the document, which are those at which the executor `own_index` reaches itself.
     pub(crate) fn get_member_addresses(&self, own_index: usize) -> MemberAddresses {
         let ExecutorAddresses { peer, catch_up, .. } = self.routes[own_index];
-        MemberAddresses { peer_address: peer, catch_up_address: catch_up, api_url: self.api_url.clone() }
+        let [peer_address, catch_up_address] =
+            [peer, catch_up].map(|own| self.host.as_ref().map_or(own.into(), |host| host.with_port(own.port())));
+        MemberAddresses { peer_address, catch_up_address, api_url: self.api_url.clone() }
     }
 
     /// Returns where this executor's routes differ from the document of `plans`.

@@ -1,6 +1,6 @@
 //! An entry of a region's `machines` in the cluster file.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use rustls::pki_types::DnsName;
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,7 @@ use url::Url;
 use crate::document::MemberAddresses;
 use crate::error::{ConfigError, check_range, check_value};
 use crate::executor_file::ExecutorAddresses;
+use crate::host::{Host, HostAddress};
 use crate::ledger::LedgerConfig;
 
 const DEFAULT_API_PORT: u16 = 7400;
@@ -20,7 +21,7 @@ const DEFAULT_CATCH_UP_PORT: u16 = 7402;
 #[serde(deny_unknown_fields)]
 pub struct Machine {
     /// The address at which peers and bots reach the machine, and from which peers see its packets.
-    pub address: IpAddr,
+    pub address: Host,
     /// The local address to bind, if `address` is translated on the way.
     pub listen_address: Option<IpAddr>,
     /// A DNS name that bots use instead of `address`.
@@ -38,7 +39,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn from_address(address: IpAddr) -> Self {
+    pub fn from_address(address: Host) -> Self {
         Self {
             address,
             listen_address: None,
@@ -54,35 +55,36 @@ impl Machine {
 
     /// Returns the shortest entry for an executor that is reached at `addresses` and binds `listen_address`.
     pub(crate) fn from_addresses(addresses: &MemberAddresses, listen_address: IpAddr) -> Self {
-        let (address, url) = (addresses.peer_address.ip(), Url::parse(&addresses.api_url).ok());
+        let (entry, url) =
+            (Self::from_address(addresses.peer_address.host.clone()), Url::parse(&addresses.api_url).ok());
         let has_tls = addresses.api_url.starts_with("https:");
-        let api_host = url.as_ref().and_then(Url::domain).filter(|_| has_tls).map(str::to_owned);
+        let api_name = url.as_ref().and_then(Url::domain).filter(|_| has_tls);
         let api_port = url.as_ref().and_then(Url::port_or_known_default);
         Self {
-            listen_address: Some(listen_address).filter(|_| listen_address != address),
-            loopback_tls: has_tls && api_host.is_none() && address.is_loopback(),
-            api_host,
+            listen_address: Some(listen_address).filter(|_| listen_address != entry.get_default_listen_address()),
+            loopback_tls: has_tls && api_name.is_none() && entry.address.is_loopback(),
+            api_host: api_name.map(str::to_owned).filter(|name| *name != entry.address.to_string()),
             api_port: api_port.filter(|&port| port != DEFAULT_API_PORT),
-            peer_port: Some(addresses.peer_address.port()).filter(|&port| port != DEFAULT_PEER_PORT),
-            catch_up_port: Some(addresses.catch_up_address.port()).filter(|&port| port != DEFAULT_CATCH_UP_PORT),
-            ..Self::from_address(address)
+            peer_port: Some(addresses.peer_address.port).filter(|&port| port != DEFAULT_PEER_PORT),
+            catch_up_port: Some(addresses.catch_up_address.port).filter(|&port| port != DEFAULT_CATCH_UP_PORT),
+            ..entry
         }
     }
 
     pub(crate) fn get_member_addresses(&self) -> MemberAddresses {
-        let ExecutorAddresses { peer, catch_up, .. } = self.get_public_addresses();
-        MemberAddresses { peer_address: peer, catch_up_address: catch_up, api_url: self.get_api_url() }
+        let [peer_address, catch_up_address, _] = self.get_public_addresses();
+        MemberAddresses { peer_address, catch_up_address, api_url: self.get_api_url() }
     }
 
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {
-        let is_unicast = !self.address.is_unspecified() && !self.address.is_multicast();
-        check_value(is_unicast, "address", self.address, "expected the IP address of one machine")?;
+        let is_unicast = self.address.get_ip_address().is_none_or(|own| !own.is_unspecified() && !own.is_multicast());
+        check_value(is_unicast, "address", &self.address, "expected the IP address of one machine")?;
         if let Some(host) = &self.api_host {
             check_value(DnsName::try_from(host.as_str()).is_ok(), "api_host", host, "expected a DNS name")?;
         }
-        let ExecutorAddresses { peer, catch_up, api } = self.get_public_addresses();
+        let [peer, catch_up, api] = self.get_public_addresses();
         for (key, address) in [("api_port", api), ("peer_port", peer), ("catch_up_port", catch_up)] {
-            check_range(format_args!("machine {}: {key}", self.address), address.port(), 1..=u16::MAX)?;
+            check_range(format_args!("machine {}: {key}", self.address), address.port, 1..=u16::MAX)?;
         }
         Ok(())
     }
@@ -103,24 +105,31 @@ impl Machine {
         Ok(())
     }
 
-    pub(crate) fn get_public_addresses(&self) -> ExecutorAddresses {
-        self.get_addresses(self.address)
+    /// Returns the addresses for packets, for catch-up streams and for the API.
+    pub(crate) fn get_public_addresses(&self) -> [HostAddress; 3] {
+        let ExecutorAddresses { peer, catch_up, api } = self.get_listen_addresses();
+        [peer, catch_up, api].map(|address| self.address.with_port(address.port()))
     }
 
     pub(crate) fn get_listen_addresses(&self) -> ExecutorAddresses {
-        self.get_addresses(self.listen_address.unwrap_or(self.address))
+        self.get_addresses(self.listen_address.unwrap_or(self.get_default_listen_address()))
     }
 
-    /// Returns a plain HTTP URL only if the API is confined to loopback.
+    /// Returns a plain HTTP URL only if the API is confined to a loopback IP address.
     pub(crate) fn get_api_url(&self) -> String {
-        let (public, listen) = (self.get_public_addresses().api, self.get_listen_addresses().api);
+        let ([_, _, public], listen) = (self.get_public_addresses(), self.get_listen_addresses().api);
+        let is_confined =
+            self.address.get_ip_address().is_some_and(|own| own.is_loopback()) && listen.ip().is_loopback();
         match &self.api_host {
-            Some(host) => format!("https://{host}:{}", public.port()),
-            None if !self.loopback_tls && public.ip().is_loopback() && listen.ip().is_loopback() => {
-                format!("http://{public}")
-            }
+            Some(host) => format!("https://{host}:{}", public.port),
+            None if !self.loopback_tls && is_confined => format!("http://{public}"),
             None => format!("https://{public}"),
         }
+    }
+
+    fn get_default_listen_address(&self) -> IpAddr {
+        let named = if self.address.is_loopback() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        self.address.get_ip_address().unwrap_or(named.into())
     }
 
     fn get_addresses(&self, ip_address: IpAddr) -> ExecutorAddresses {

@@ -1,13 +1,12 @@
 //! Tells whether executors use the same Solana node as their own. One such node could make a quorum refuse a landed
 //! intent.
 
-use std::net::IpAddr;
-
 use sha2::{Digest, Sha256};
-use url::{Host, Url};
+use url::Url;
 
 use crate::error::ConfigError;
 use crate::executor_config::ExecutorConfig;
+use crate::host::Host;
 use crate::ledger::{LedgerConfig, SolanaConfig};
 
 /// A server as every executor would name it. Another path, key or scheme at one provider is the same server.
@@ -25,28 +24,30 @@ impl NodeAddress {
         u32::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")).max(1)
     }
 
-    /// `machine_address` is that of the executor that uses `text`.
-    fn parse(text: &str, machine_address: IpAddr) -> Option<Self> {
+    /// `machine` is that of the executor that uses `text`.
+    fn parse(text: &str, machine: &Host) -> Option<Self> {
         let url = Url::parse(text).ok()?;
-        let is_local = |address: IpAddr| address.to_canonical().is_loopback() || address.is_unspecified();
-        let address = match url.host()? {
-            Host::Domain("localhost") => machine_address,
-            Host::Domain(name) => {
-                return Some(Self { host: Some(name.trim_end_matches('.').to_owned()), port: url.port() });
-            }
-            Host::Ipv4(address) => address.into(),
-            Host::Ipv6(address) => address.into(),
+        let normalize_host = |host: &Host| match host {
+            Host::Ip(address) => Host::Ip(address.to_canonical()),
+            Host::Name(name) => Host::Name(name.trim_end_matches('.').to_owned()),
         };
-        let address = if is_local(address) { machine_address } else { address };
-        Some(Self { host: (!is_local(address)).then(|| address.to_canonical().to_string()), port: url.port() })
+        let is_local =
+            |host: &Host| host.is_loopback() || host.get_ip_address().is_some_and(|own| own.is_unspecified());
+        let host = match url.host()? {
+            url::Host::Domain(name) => Host::Name(name.to_owned()),
+            url::Host::Ipv4(address) => Host::Ip(address.into()),
+            url::Host::Ipv6(address) => Host::Ip(address.into()),
+        };
+        let host = [&host, machine].map(normalize_host).into_iter().find(|host| !is_local(host));
+        Some(Self { host: host.map(|host| host.to_string()), port: url.port() })
     }
 }
 
 impl ExecutorConfig {
     fn list_nodes(&self, select_urls: impl Fn(&SolanaConfig) -> Vec<&String>) -> Vec<NodeAddress> {
         let LedgerConfig::Solana(solana) = &self.ledger else { return Vec::new() };
-        let machine_address = self.executors[self.get_own_index()].peer_address.ip();
-        select_urls(solana).into_iter().filter_map(|url| NodeAddress::parse(url, machine_address)).collect()
+        let machine = &self.get_own_member().peer_address.host;
+        select_urls(solana).into_iter().filter_map(|url| NodeAddress::parse(url, machine)).collect()
     }
 
     fn list_own_nodes(&self) -> Vec<NodeAddress> {

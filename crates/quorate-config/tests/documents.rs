@@ -113,6 +113,28 @@ fn token_settings_change_and_a_new_entry_gets_a_secret() {
 }
 
 #[test]
+fn dns_name_is_an_address_in_init_and_in_apply() {
+    let (cluster, _directory) = create_cluster(&CLUSTER_FILE.replace("10.3.0.1", "Tokyo.Example."));
+    let mut directory = edit_cluster_file(&cluster, "10.1.0.1", "virginia.example");
+    let pending = directory.read_pending_changes().unwrap();
+    assert_eq!(pending.moved_executors, ["us-east-1"]);
+    directory.save_changes(pending, &[]).unwrap();
+    assert!(directory.read_pending_changes().unwrap().changes.is_empty());
+    for (index, name) in [(0, "virginia.example"), (4, "tokyo.example")] {
+        let config =
+            ExecutorConfig::load(&cluster.layout.get_executor_config_path(&cluster.configs[index].name)).unwrap();
+        let member = config.get_own_member();
+        assert_eq!(member.catch_up_address.to_string(), format!("{name}:7402"));
+        assert_eq!(member.api_url, format!("https://{name}:7400"));
+        assert_eq!((config.listen.peer.to_string(), config.routes.len()), ("0.0.0.0:7401".to_owned(), 0));
+        config.check_certificate_files().unwrap();
+    }
+    for address in ["10.3.0.256", "10.3.0", "tokyo.example:7401", "https://tokyo.example", ""] {
+        assert_error(ClusterPlan::parse(&CLUSTER_FILE.replace("10.3.0.1", address)), "an IP address or a DNS name");
+    }
+}
+
+#[test]
 fn new_address_reaches_the_document_the_executor_its_certificate_and_the_bots() {
     let (cluster, _directory) = create_cluster(CLUSTER_FILE);
     let mut directory = edit_cluster_file(&cluster, "10.3.0.1", "10.3.0.9");
@@ -121,7 +143,7 @@ fn new_address_reaches_the_document_the_executor_its_certificate_and_the_bots() 
     assert_eq!((&pending.moved_executors[..], pending.increases.len()), (&["ap-northeast-1".to_owned()][..], 0));
     directory.save_changes(pending, &[]).unwrap();
     let config = ExecutorConfig::load(&cluster.layout.get_executor_config_path("ap-northeast-1")).unwrap();
-    assert_eq!([config.listen.peer, config.executors[4].peer_address], ["10.3.0.9:7401".parse().unwrap(); 2]);
+    assert_eq!([config.listen.peer.to_string(), config.executors[4].peer_address.to_string()], ["10.3.0.9:7401"; 2]);
     config.check_certificate_files().unwrap();
     assert_ne!(load_certificate(), old_certificate);
     let client = ClientConfig::load(&cluster.layout.get_client_config_path("operator")).unwrap();

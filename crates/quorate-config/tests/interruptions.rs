@@ -165,7 +165,7 @@ fn interrupted_replacement_is_repeated() {
     for config in directory.get_configs() {
         config.load_peer_key().unwrap();
         assert_eq!(config.executors, directory.get_configs()[0].executors);
-        assert_eq!(config.executors[4].peer_address.ip(), machine.address);
+        assert_eq!(config.executors[4].peer_address.host, machine.address);
     }
 }
 

@@ -18,6 +18,7 @@ use quorate_wire::HeldDocument;
 
 use crate::active_version::raise_active_version;
 use crate::driver::ProcessNode;
+use crate::host_resolver::HostResolver;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Every source repeats an offer that finds no room.
@@ -50,6 +51,7 @@ type Offer = (Vec<u8>, Sender<OfferResult>);
 pub type OfferResult = Result<Arc<SignedDocument>, ConfigError>;
 
 pub struct ActiveConfiguration {
+    pub resolver: HostResolver,
     strategies: StrategyRegistry,
     status: ArcSwap<ConfigurationStatus>,
     offers: (Sender<Offer>, Receiver<Offer>),
@@ -58,7 +60,12 @@ pub struct ActiveConfiguration {
 impl ActiveConfiguration {
     pub fn new(config: ExecutorConfig, strategies: StrategyRegistry) -> Self {
         let status = ArcSwap::from_pointee(ConfigurationStatus::new(config, &strategies, None));
-        Self { strategies, status, offers: crossbeam_channel::bounded(MAX_OFFER_COUNT) }
+        Self {
+            resolver: HostResolver::default(),
+            strategies,
+            status,
+            offers: crossbeam_channel::bounded(MAX_OFFER_COUNT),
+        }
     }
 
     pub fn has_disabled_strategy(&self) -> bool {

@@ -59,9 +59,9 @@ impl LinkSettings {
 #[derive(Clone, Debug)]
 pub struct PeerSettings {
     pub name: String,
-    /// Datagrams go to this address, and are accepted only from it.
-    pub peer_address: SocketAddr,
-    pub catch_up_address: SocketAddr,
+    /// Datagrams go to this address, and are accepted only from it. Both are `None` while a name is unresolved.
+    pub peer_address: Option<SocketAddr>,
+    pub catch_up_address: Option<SocketAddr>,
     pub certificate_sha256: [u8; 32],
 }
 

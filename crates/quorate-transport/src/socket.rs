@@ -26,7 +26,7 @@ const REPEATED_WARNING_INTERVAL_US: u64 = 10_000_000;
 
 struct Peer {
     name: String,
-    address: SocketAddr,
+    address: Option<SocketAddr>,
     reported: LinkStatistics,
     warned_invalid_count: u64,
     mtu_probe: MtuProbe,
@@ -112,7 +112,7 @@ impl PeerSocket {
         self.link_loads.clone()
     }
 
-    pub fn set_peer_address(&mut self, peer: ExecutorIndex, address: SocketAddr) {
+    pub fn set_peer_address(&mut self, peer: ExecutorIndex, address: Option<SocketAddr>) {
         self.peers[peer].address = address;
     }
 
@@ -150,10 +150,10 @@ impl PeerSocket {
                 let datagrams = buffer[..metadata.len].chunks(metadata.stride.max(1));
                 let count = datagrams.len().max(1);
                 datagram_count += count;
-                if let Some(sender) = self.peers.iter().position(|peer| peer.address == metadata.addr) {
+                if let Some(sender) = self.peers.iter().position(|peer| peer.address == Some(metadata.addr)) {
                     for datagram in datagrams {
                         if is_probe(datagram) {
-                            self.port.send_batch(metadata.addr, SegmentBatch::from_datagram(&PROBE_REPLY));
+                            self.port.send_batch(Some(metadata.addr), SegmentBatch::from_datagram(&PROBE_REPLY));
                         } else if datagram == PROBE_REPLY {
                             self.peers[sender].mtu_probe.record_reply();
                         } else {
@@ -240,7 +240,8 @@ impl Port {
         Ok(Self { socket, state, statistics: PortStatistics::default(), last_send_error: None })
     }
 
-    fn send_batch(&mut self, destination: SocketAddr, batch: SegmentBatch) {
+    fn send_batch(&mut self, destination: Option<SocketAddr>, batch: SegmentBatch) {
+        let Some(destination) = destination else { return };
         for contents in batch.bytes.chunks(batch.segment_bytes * self.state.max_gso_segments()) {
             let segment_size = Some(batch.segment_bytes);
             let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
@@ -264,10 +265,9 @@ mod tests {
 
     /// Each report is a session count and an invalid datagram count.
     fn list_invalid_counts(reports: [(u64, u64); 4]) -> [u64; 4] {
-        let address = SocketAddr::from(([127, 0, 0, 1], 0));
         let mut peer = Peer {
             name: String::new(),
-            address,
+            address: None,
             reported: LinkStatistics::default(),
             warned_invalid_count: 0,
             mtu_probe: MtuProbe::default(),

@@ -77,7 +77,9 @@ impl StreamEndpoint {
 
     /// Connects to `peer`. `timeout` applies to the TCP connection, to the handshake, and to each read and write.
     pub fn connect(&self, peer: ExecutorIndex, timeout: Duration) -> io::Result<PeerStream> {
-        let address = self.members.load()[peer].catch_up_address;
+        let address = self.members.load()[peer]
+            .catch_up_address
+            .ok_or_else(|| io::Error::other("the name of catch_up_address is unresolved"))?;
         let socket = TcpStream::connect_timeout(&address, timeout)?;
         let server_name = self.server_name.try_into().map_err(io::Error::other)?;
         let connection = ClientConnection::new(self.client_config.clone(), server_name).map_err(io::Error::other)?;

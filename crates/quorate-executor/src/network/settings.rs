@@ -7,29 +7,37 @@ use quorate_transport::{
 use rand::TryRngCore;
 
 use crate::clock::get_monotonic_us;
+use crate::host_resolver::ResolvedHosts;
 
-fn convert_member(member: &Member) -> PeerSettings {
-    PeerSettings {
+fn convert_members(config: &ExecutorConfig, hosts: &ResolvedHosts) -> Vec<PeerSettings> {
+    let convert_member = |member: &Member| PeerSettings {
         name: member.name.clone(),
-        peer_address: member.peer_address,
-        catch_up_address: member.catch_up_address,
+        peer_address: hosts.find_address(&member.peer_address),
+        catch_up_address: hosts.find_address(&member.catch_up_address),
         certificate_sha256: member.certificate_sha256.0,
-    }
+    };
+    config.executors.iter().map(convert_member).collect()
 }
 
 /// Gives the transport the addresses, the keys and the version of `config`. The link to a peer with a new key loses its sessions.
-pub fn update_peers(config: &ExecutorConfig, socket: &mut PeerSocket, links: &mut PeerLinks, streams: &StreamEndpoint) {
+pub fn update_peers(
+    config: &ExecutorConfig,
+    hosts: &ResolvedHosts,
+    socket: &mut PeerSocket,
+    links: &mut PeerLinks,
+    streams: &StreamEndpoint,
+) {
     for peer in links.get_peers().iter() {
         let member = &config.executors[peer];
-        socket.set_peer_address(peer, member.peer_address);
+        socket.set_peer_address(peer, hosts.find_address(&member.peer_address));
         links.set_peer_key(get_monotonic_us(), peer, member.peer_public_key.0, rand::rngs::OsRng.unwrap_err());
     }
     links.set_version(get_monotonic_us(), config.document.cluster_version);
-    streams.set_members(config.executors.iter().map(convert_member).collect());
+    streams.set_members(convert_members(config, hosts));
 }
 
 pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, PeerLinks, StreamEndpoint)> {
-    let executors: Vec<_> = config.executors.iter().map(convert_member).collect();
+    let executors = convert_members(config, &ResolvedHosts::default());
     let mut links =
         PeerLinks::new(&create_link_settings(config)?, get_monotonic_us(), || rand::rngs::OsRng.unwrap_err());
     links.set_version(get_monotonic_us(), config.document.cluster_version);
@@ -42,7 +50,7 @@ pub fn create_stream_endpoint(config: &ExecutorConfig, link_loads: SharedLinkLoa
     let TlsIdentity { certificate_chain, private_key } = config.load_peer_identity()?;
     let stream_settings = StreamSettings {
         own_index: config.get_own_index(),
-        executors: config.executors.iter().map(convert_member).collect(),
+        executors: convert_members(config, &ResolvedHosts::default()),
         listen_address: config.listen.catch_up,
         server_name: TlsIdentity::PEER_SERVER_NAME,
         ca_certificates: config.load_ca_certificates()?,

@@ -11,7 +11,7 @@ use quorate_config::{
 };
 use quorate_transaction::Limits;
 
-use super::old_files::{OldExecutor, read_executor};
+use super::old_files::{OldExecutor, OldMember, read_executor};
 
 /// Reads `source`, and writes only below `target`. Returns what differed between the executors.
 pub fn convert_files(source: &ClusterLayout, target: &ClusterLayout, undone: &ClusterLayout) -> Result<Vec<String>> {
@@ -33,8 +33,8 @@ pub fn convert_files(source: &ClusterLayout, target: &ClusterLayout, undone: &Cl
         copy_directory(&source.root.join(entry), &target.root.join(entry))?;
     }
     remove_old_authorities(target)?;
-    let addresses =
-        Vec::from_iter(executors.iter().enumerate().map(|(index, own)| own.shared.executors[index].get_addresses()));
+    let members = Vec::from_iter(executors.iter().enumerate().map(|(index, own)| own.shared.executors[index].clone()));
+    let addresses = members.iter().map(OldMember::get_addresses).collect();
     let mut files = Vec::new();
     for OldExecutor { mut file, shared, .. } in executors {
         let directory = target.get_executor_config_path(&file.name).with_file_name("");
@@ -53,7 +53,7 @@ pub fn convert_files(source: &ClusterLayout, target: &ClusterLayout, undone: &Cl
         let IdentityFiles { peer_key_file, ca_file, certificate_file, key_file } = identity;
         obsolete_files.extend([peer_key_file, ca_file, certificate_file, key_file]);
         obsolete_files.iter().try_for_each(|file| remove_file_below(&directory, file))?;
-        for (member, own) in shared.executors.iter().zip(&addresses) {
+        for (member, own) in shared.executors.iter().zip(&members) {
             let actual = [member.peer_address, member.catch_up_address];
             file.routes.extend(Route::list_between([own.peer_address, own.catch_up_address], actual));
         }

@@ -22,7 +22,7 @@ pub struct SharedKeys {
     pub topology: Topology,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct OldMember {
     pub name: String,
     pub peer_address: SocketAddr,
@@ -33,7 +33,7 @@ pub struct OldMember {
 
 impl OldMember {
     pub fn get_addresses(&self) -> MemberAddresses {
-        let Self { peer_address, catch_up_address, .. } = *self;
+        let [peer_address, catch_up_address] = [self.peer_address, self.catch_up_address].map(Into::into);
         MemberAddresses { peer_address, catch_up_address, api_url: self.api_url.clone() }
     }
 }

@@ -20,9 +20,8 @@ pub struct Arguments {
 
 /// Returns whether no peer has a loopback address or this executor's own.
 fn is_only_executor_on_machine(config: &ExecutorConfig) -> bool {
-    let own_address = config.executors[config.get_own_index()].peer_address.ip();
-    let addresses = config.executors.iter().map(|member| member.peer_address.ip());
-    addresses.filter(|address| address.is_loopback() || *address == own_address).count() == 1
+    let hosts = config.executors.iter().map(|member| &member.peer_address.host);
+    hosts.filter(|host| host.is_loopback() || **host == config.get_own_member().peer_address.host).count() == 1
 }
 
 pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result<ExitCode> {

@@ -63,7 +63,7 @@ fn print_summary(
                 layout.get_executor_config_path(&config.name).display()
             ))?;
         } else {
-            let host = member.peer_address.ip();
+            let host = &member.peer_address.host;
             print_line(format_args!("  copy  {} to {host}, keeping the file modes", config.base_directory.display()))?;
             print_line(format_args!(
                 "  move  {} to {} on {host}",

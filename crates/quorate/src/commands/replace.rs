@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::process::ExitCode;
 
-use quorate_config::Machine;
+use quorate_config::{Host, Machine};
 
 use super::cluster_arguments::ClusterArguments;
 use super::output::print_line;
@@ -14,9 +14,9 @@ pub struct Arguments {
     cluster: ClusterArguments,
     /// The executor's name.
     executor: String,
-    /// The new machine's IP address. The old address renews only the keys.
+    /// The new machine's IP address or DNS name. The old address renews only the keys.
     #[arg(long)]
-    address: IpAddr,
+    address: Host,
     /// The local address to bind, if the address is translated on the way.
     #[arg(long)]
     listen_address: Option<IpAddr>,
@@ -30,7 +30,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { cluster, executor, address, listen_address, api_host, solana_rpc_url } = arguments;
-    let machine = Machine { listen_address, api_host, solana_rpc_url, ..Machine::from_address(address) };
+    let machine = Machine { listen_address, api_host, solana_rpc_url, ..Machine::from_address(address.clone()) };
     cluster.open_directory()?.replace_machine(&executor, &machine)?;
     print_line(format_args!("{executor} has new keys and the address {address}."))?;
     print_line("1. Stop the old machine's executor for good.")?;

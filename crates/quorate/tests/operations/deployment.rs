@@ -73,7 +73,7 @@ impl Deployment {
         Self::start_with(None).await
     }
 
-    /// `last_address` moves the last executor from 127.0.0.1. `localhost` does not resolve to it, so its API has no TLS.
+    /// `last_address` moves the last executor from 127.0.0.1. With another IP address, its API has no TLS.
     pub async fn start_with(last_address: Option<&str>) -> Self {
         let (_permit, directory) = (ClusterPermit::acquire().await, tempfile::tempdir().unwrap());
         let (ports, executors) = (PortAllocator::new(directory.path()), Default::default());

@@ -276,3 +276,14 @@ async fn emergency_stop_holds_across_a_restart_and_a_missed_executor() {
     let history = Bot::start("resumed", deployment.load_client_options("bot")).await.stop().await;
     assert_zero_misses(&deployment, &history).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn machine_with_a_dns_name_votes_and_serves_catch_up() {
+    let mut deployment = Deployment::start_with(Some("localhost")).await;
+    assert!(deployment.run_quorate("apply --timeout-s=60").contains("cluster.toml has no changes"));
+    let bot = Bot::start("bot", deployment.load_client_options("bot")).await;
+    deployment.restart_executors(3..5).await;
+    assert!(deployment.read_log(3).contains("copied a peer's state peer=\"ap-1\""));
+    assert!(deployment.read_log(0).contains("resolved a peer's name name=\"localhost\""));
+    assert_zero_misses(&deployment, &bot.stop().await).await;
+}

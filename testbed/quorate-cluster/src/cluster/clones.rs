@@ -39,7 +39,8 @@ impl Supervisor {
         let mut config = ExecutorConfig::load(&original_path)?;
         (config.listen, config.data_dir) = (addresses.listen, self.directory.get_root().join("clones").join(&name));
         let members = config.document.iter_members().zip(&addresses.catch_up_routes);
-        let routes = Vec::from_iter(members.map(|(member, &via)| Route { address: member.catch_up_address, via }));
+        let routes =
+            Vec::from_iter(members.map(|(member, &via)| Route { address: member.catch_up_address.clone(), via }));
         // The first route of an address applies.
         config.routes.splice(..0, routes);
         let config_path = original_path.with_file_name("clone.toml");

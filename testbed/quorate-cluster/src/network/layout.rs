@@ -60,6 +60,7 @@ impl NetworkLayout {
         let create_executor = |listen: &ExecutorAddresses| ExecutorPlan {
             listen: *listen,
             routes: listen_addresses.clone(),
+            host: None,
             ledger: ledger.into(),
             api_url: format!("http://{}", listen.api),
             remote_data_dir: None,
