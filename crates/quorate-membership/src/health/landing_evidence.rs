@@ -3,13 +3,23 @@
 
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
-use super::IntentCounts;
 /// A mismatch shows only when an intent is built, so it counts for this long afterwards.
 pub(super) const MISMATCH_HOLD_US: u64 = 15_000_000;
 
 /// A landing counts for this long after a later `digest_mismatch` refusal, so that two bots' intents, of which one kind
 /// lands, do not make the verdict alternate.
 const REFUSAL_GRACE_US: u64 = 2_000_000;
+
+/// Totals since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IntentCounts {
+    pub send_count: u64,
+    pub submitted_count: u64,
+    pub ledger_timeout_count: u64,
+    pub digest_mismatch_count: u64,
+    pub outvoted_count: u64,
+    pub mismatch_counts: [u64; MAX_EXECUTOR_COUNT],
+}
 
 #[derive(Default)]
 pub(super) struct LandingEvidence {

@@ -9,5 +9,6 @@ mod monitor;
 mod pin_expiry;
 mod status;
 
-pub use monitor::{HealthInput, HealthMonitor, IntentCounts};
+pub use landing_evidence::IntentCounts;
+pub use monitor::{HealthInput, HealthMonitor};
 pub use status::{MemberHealth, evaluate_health};

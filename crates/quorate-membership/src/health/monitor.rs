@@ -5,7 +5,7 @@ use quorate_wire::{
     Cluster, Condition, ConditionEffect, Conditions, HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS, Phase,
 };
 
-use super::landing_evidence::{LandingEvidence, MISMATCH_HOLD_US};
+use super::landing_evidence::{IntentCounts, LandingEvidence, MISMATCH_HOLD_US};
 use super::pin_expiry::PinExpiry;
 use super::{MemberHealth, evaluate_health};
 use crate::MembershipTracker;
@@ -25,17 +25,6 @@ const LEDGER_FAILURE_DELAY_US: u64 = 400_000;
 /// This many sends and `ledger_timeout` refusals without a landing between them count for `NOT_LANDING_HOLD_US`.
 const NOT_LANDING_COUNT: u64 = 3;
 const NOT_LANDING_HOLD_US: u64 = 15_000_000;
-
-/// Totals since the start of the process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct IntentCounts {
-    pub send_count: u64,
-    pub submitted_count: u64,
-    pub ledger_timeout_count: u64,
-    pub digest_mismatch_count: u64,
-    pub outvoted_count: u64,
-    pub mismatch_counts: [u64; MAX_EXECUTOR_COUNT],
-}
 
 /// What the driver observes. Nothing here depends on receipts or on the time that finality takes.
 #[derive(Clone, Copy, Debug, Default)]
