@@ -19,8 +19,8 @@ One exchange (`quorate-recovery/src/transfer`) takes a selection, and one functi
 
 The first version raised the alarm once a quorum lacked the action's hash. After rollbacks, those three can be the two non-voters and one stale voter, which gave false alarms. It now waits for all five, or for 30 s.
 
-A restarted voter's log names the request that it voted for, but another token's request can have equal bytes, and a start beside two peers need not have copied a voter. So logs decide only once every executor has replied and all name
-one request. The cost is that a landing stays provisional, and an export exits with 3, if all its voters restart while another executor is down.
+A restarted voter's log names the request that it voted for, but another token's request can have equal bytes, and a start beside two peers need not have copied a voter. So logs decide only once every executor has replied. If they name
+several requests, the token was at first left null. Redundant bots under a rotating partition reach that without any disk fault, and every `--token` export of the period then failed for good, so the least request now wins. The cost is that a landing stays provisional, and an export exits with 3, if all its voters restart while another executor is down.
 
 Under a retention, a voter that overlooks its own landing forgets the vote in the end. Suppressing the alarm for landings near the retention would hide a theft during a long outage, so that false alarm remains.
 

@@ -12,7 +12,7 @@ use quorate_ledger::Route;
 use quorate_node::ClientCall;
 use quorate_storage::{OutcomeStore, Probe};
 use quorate_transaction::{ActionValidator, list_instruction_keys};
-use quorate_types::{IntentKey, Outcome, RefusalReason, Request, Slot, TokenId};
+use quorate_types::{IntentKey, Outcome, RefusalReason, Request, RequestMetadata, Slot, TokenId};
 use quorate_wire::{Backup, HealthStatus, NodeState};
 use tokio::sync::watch;
 
@@ -158,9 +158,10 @@ impl Engine for ExecutorEngine {
         self.node.query(key, bound_slot, waiter, timeout_us);
     }
 
-    fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, token: TokenId, waiter: Waiter) {
+    fn settle(&self, intent_id: &str, bound_slot: Option<Slot>, token: TokenId, waiter: Waiter) {
         let timeout_us = get_timeout_us(&waiter);
-        self.node.settle(key, bound_slot, Some(token), waiter, timeout_us);
+        let (key, metadata) = (IntentKey::from_intent_id(intent_id), RequestMetadata::new(intent_id, None, None));
+        self.node.settle(key, bound_slot, Some(token), metadata, waiter, timeout_us);
     }
 
     fn get_max_time_lead_ms(&self) -> u64 {

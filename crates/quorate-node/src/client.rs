@@ -2,7 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use quorate_types::{IntentKey, Request, Slot, TokenId};
+use quorate_rules::RefusedRequest;
+use quorate_types::{IntentKey, Request, RequestMetadata, Slot, TokenId};
 use quorate_wire::{Backup, Rejection, Reply};
 
 use crate::{Driver, Node, ShardInput};
@@ -72,27 +73,27 @@ impl<D: Driver> Node<D> {
         self.start_query(key, waiter, |waiter| ShardInput::ClientQuery {
             key,
             bound_slot,
-            settles: false,
-            token: None,
+            settlement: None,
             waiter,
             timeout_us,
         });
     }
 
     /// Waits for the outcome of a known intent, and refuses an unknown one without starting it, in the name of `token`.
+    /// `metadata` has the id.
     pub fn settle(
         &self,
         key: IntentKey,
         bound_slot: Option<Slot>,
         token: Option<TokenId>,
+        metadata: RequestMetadata,
         waiter: D::Waiter,
         timeout_us: u64,
     ) {
         self.start_query(key, waiter, |waiter| ShardInput::ClientQuery {
             key,
             bound_slot,
-            settles: true,
-            token,
+            settlement: Some(RefusedRequest { pinned_slot: None, token, metadata }),
             waiter,
             timeout_us,
         });

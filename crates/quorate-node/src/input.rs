@@ -3,8 +3,8 @@
 use futures::channel::oneshot;
 use quorate_membership::MembershipTracker;
 use quorate_recovery::RecoveryState;
-use quorate_rules::Epoch;
-use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
+use quorate_rules::{Epoch, RefusedRequest};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot};
 use quorate_voting::{BuildId, BuildResult, Event};
 use quorate_wire::{
     Backup, CatchUpReply, Coverage, Delivery, Landing, Membership, Message, Reply, Ticket, UnfinishedIntent,
@@ -27,10 +27,8 @@ pub enum ShardInput<W> {
     ClientQuery {
         key: IntentKey,
         bound_slot: Option<Slot>,
-        /// Whether an unknown intent is refused, rather than reported as unknown.
-        settles: bool,
-        /// The token that such a refusal stores.
-        token: Option<TokenId>,
+        /// With it an unknown intent is refused, rather than reported as unknown, and the refusal stores it.
+        settlement: Option<RefusedRequest>,
         waiter: W,
         timeout_us: u64,
     },

@@ -37,7 +37,7 @@ impl ViewId {
     }
 }
 
-/// What a refusal keeps of a request. A settlement has only a token.
+/// What a refusal keeps of a request. A settlement has only a token and the id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RefusedRequest {
     pub pinned_slot: Option<Slot>,
@@ -46,9 +46,10 @@ pub struct RefusedRequest {
 }
 
 impl RefusedRequest {
-    /// Replaces this value by `other` only if that is a request and this is none, or only that has a token.
+    /// Replaces this value by `other` only if that is a request and this is none, or only that has a token or an id.
     pub fn merge(&mut self, other: &Self) {
-        let compute_rank = |request: &Self| (request.pinned_slot.is_some(), request.token.is_some());
+        let compute_rank =
+            |request: &Self| (request.pinned_slot.is_some(), request.token.is_some(), !request.metadata.is_empty());
         if compute_rank(other) > compute_rank(self) {
             self.clone_from(other);
         }

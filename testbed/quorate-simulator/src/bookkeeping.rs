@@ -38,9 +38,8 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
     let voters: ExecutorSet = intent.votes.iter().filter(|vote| vote.digest == digest).map(|vote| vote.voter).collect();
     let witnesses = (voters & intent.timely_holders).filter(|voter| !has_lost_disk(history, voter));
     let has_sender = intent.sends.iter().any(|send| witnesses.contains(send.executor));
-    let lacks_token = has_sender
-        && intent.stored_tokens.is_empty()
-        && tokens.iter().all(|&token| token.is_some() && token == tokens[0]);
+    let lacks_token =
+        has_sender && !intent.has_stored_token && tokens.iter().all(|&token| token.is_some() && token == tokens[0]);
     let lacks_action = !witnesses.is_empty() && !intent.has_stored_action;
     if intent.refusal_holders.is_empty() && (lacks_token || lacks_action) {
         return Err(format!(

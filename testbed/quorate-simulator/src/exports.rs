@@ -40,7 +40,9 @@ impl History {
         self.export_samples.push(ExportSample { executor, checkpoint_slot, retention_watermark, keys });
         for outcome in intact.into_iter().filter(|outcome| outcome.slot < checkpoint_slot && !outcome.is_provisional) {
             let row = Outcome { voters: ExecutorSet::EMPTY, ..outcome };
-            let rows = &mut self.get_intent_mut(row.key).exported_rows;
+            let intent = self.get_intent_mut(row.key);
+            intent.stored_tokens.extend(row.get_signature().and(row.details.token));
+            let rows = &mut intent.exported_rows;
             if rows.iter().all(|(_, other)| *other != row) {
                 rows.push((executor, row));
             }

@@ -212,8 +212,8 @@ impl<D: Driver> ShardWorker<D> {
                 }
             }
             ShardInput::Backup(backup) => self.backups.push(self.now_us, self.time_us / 1000, backup),
-            ShardInput::ClientQuery { key, bound_slot, settles: true, token, waiter, timeout_us } => {
-                self.shard.handle_client_settle(key, bound_slot, token, waiter, timeout_us);
+            ShardInput::ClientQuery { key, bound_slot, settlement: Some(request), waiter, timeout_us } => {
+                self.shard.handle_client_settle(key, bound_slot, &request, waiter, timeout_us);
             }
             ShardInput::ClientQuery { key, bound_slot, waiter, timeout_us, .. } => {
                 self.shard.handle_client_query(key, bound_slot, waiter, timeout_us);

@@ -3,7 +3,7 @@
 //! One executor's missing messages are no evidence of a theft, because any fault can cause them. But a voter's outcome has
 //! the action's hash, and at least one voter's disk is intact. So a landing is foreign if no executor knows that hash.
 
-use quorate_types::Outcome;
+use quorate_types::{Outcome, OutcomeDetails};
 
 /// A quorum includes a voter, but that disk may be stale. So an alarm waits this long for the peers beyond a quorum.
 const PEER_TIMEOUT_US: u64 = 30_000_000;
@@ -83,12 +83,15 @@ impl VerdictRules {
         if replicas.len() + dropped_count <= self.peer_count {
             return Verdict::Provisional(Outcome { is_provisional: true, ..outcome });
         }
-        // Requests of two tokens or labels can have equal bytes. An intact voter's log names the one that was certified.
-        let mut requests =
-            replicas.iter().map(|replica| &replica.details).filter(|details| !details.metadata.is_empty());
-        let is_unanimous = requests
-            .all(|details| (details.token, &details.metadata) == (outcome.details.token, &outcome.details.metadata));
-        Verdict::Final(if is_unanimous { outcome } else { remove_request(outcome) })
+        // Requests of two tokens or labels can have equal bytes, and either is true. Every executor chooses the least.
+        let requests = replicas.iter().map(|replica| &replica.details).filter(|details| !details.metadata.is_empty());
+        if let Some(least) = requests.clone().min_by_key(|details| (details.token, &details.metadata)) {
+            // The caps have reserved the charge of the certified request, so a guess could make their sums too low.
+            let charge = least.charge.clone().filter(|_| requests.clone().all(|other| other.charge == least.charge));
+            outcome.details =
+                OutcomeDetails { token: least.token, metadata: least.metadata.clone(), charge, ..outcome.details };
+        }
+        Verdict::Final(outcome)
     }
 }
 
@@ -161,10 +164,12 @@ mod tests {
     }
 
     #[test]
-    fn logs_decide_the_request_only_if_all_have_replied_and_name_one() {
+    fn logs_decide_the_request_only_if_all_have_replied() {
+        let least = ["x", "y"].into_iter().min_by_key(|name| TokenId::from_name(name)).unwrap();
         for (kinds, expected) in [
             ("bxxxb", "x"),
-            ("xxxyb", "null"),
+            ("xxxyb", least),
+            ("yxxxb", least),
             ("xxxyc", "c"),
             ("xxxx", "undecided"),
             ("xxxxu", "undecided"),

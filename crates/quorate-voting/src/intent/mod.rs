@@ -3,9 +3,9 @@
 mod advance;
 mod reservations;
 
-use quorate_rules::{Close, IntentKind, Proposal, Record};
+use quorate_rules::{Close, IntentKind, Proposal, Record, RefusedRequest};
 use quorate_spending::Reservations;
-use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome, Request, TokenId};
+use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome, Request};
 use quorate_wire::{CloseQuery, Lookup};
 use smallvec::SmallVec;
 
@@ -167,10 +167,10 @@ impl<W> Intent<W> {
         }
     }
 
-    pub fn handle_client_settle(&mut self, context: &mut Context, client: Client<W>, token: Option<TokenId>) {
+    pub fn handle_client_settle(&mut self, context: &mut Context, client: Client<W>, request: &RefusedRequest) {
         self.clients.push(client);
         if let Some(voting) = self.get_voting_mut() {
-            voting.handle_client_settle(context.header, token);
+            voting.handle_client_settle(context.header, request);
         }
     }
 

@@ -11,7 +11,7 @@ mod messages;
 use std::sync::Arc;
 
 pub use builds::BuildId;
-use quorate_rules::{IntentKind, LogSequence, ViewId};
+use quorate_rules::{IntentKind, LogSequence, RefusedRequest, ViewId};
 use quorate_types::{BlockTime, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Membership, Message, Reply, UnfinishedIntent, View};
 use smallvec::SmallVec;
@@ -301,14 +301,14 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         &mut self,
         key: IntentKey,
         bound_slot: Option<Slot>,
-        token: Option<TokenId>,
+        request: &RefusedRequest,
         waiter: W,
         timeout_us: u64,
     ) {
         let client = self.create_client(key, waiter, timeout_us);
         self.load_and_update(key, |intent, context| {
             context.header.update_kind(IntentKind::from_bound_slot(bound_slot));
-            intent.handle_client_settle(context, client, token);
+            intent.handle_client_settle(context, client, request);
         });
     }
 

@@ -21,8 +21,7 @@ use quorate_rules::{
 };
 use quorate_spending::Reservations;
 use quorate_types::{
-    Answer, BlockTime, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, TokenId,
-    prefetch_value,
+    Answer, BlockTime, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, prefetch_value,
 };
 use quorate_wire::{CloseQuery, Message, RequestSummary, UnfinishedIntent, VoteCheck};
 
@@ -130,9 +129,9 @@ impl Voting {
     }
 
     /// Gives an unknown intent a deadline in the past, so that it is closed without a request.
-    pub fn handle_client_settle(&mut self, header: &mut Header, token: Option<TokenId>) {
+    pub fn handle_client_settle(&mut self, header: &mut Header, request: &RefusedRequest) {
         self.is_ingress = true;
-        self.records.merge_refused_request(&RefusedRequest { token, ..RefusedRequest::default() });
+        self.records.merge_refused_request(request);
         if header.deadline_ms.is_none() {
             header.update_deadline(0);
             self.arrival_reason = Some(RefusalReason::NotStarted);

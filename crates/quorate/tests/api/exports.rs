@@ -94,7 +94,8 @@ async fn outcomes_are_exported_by_period_token_and_id() {
     assert!(exit_code == 1 && text.contains("remove the white space"), "{text}");
 
     assert_eq!(cluster.post(1, "/v1/settlements/settled?wait_ms=30000").await.1["reason"], "not_started");
-    assert_eq!(export(&["--token", token]).last().unwrap()["reason"], "not_started");
+    let row = export(&["--token", token]).pop().unwrap();
+    assert_eq!([&row["reason"], &row["intent_id"]], ["not_started", "settled"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

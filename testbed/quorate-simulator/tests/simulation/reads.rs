@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Trigger};
 use quorate_types::{
-    ActionHash, Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason, Request, RequestFlags,
-    Signature,
+    ActionHash, Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason, RequestFlags, Signature,
 };
 use quorate_voting::Shard;
 use quorate_wire::{Lookup, Message, Reply};
@@ -259,35 +258,4 @@ fn ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin() {
         let call = world.fire_trigger(&create_trigger(A));
         assert!(await_outcome(&mut world, call).get_signature().is_some(), "fault={fault:?}");
     }
-}
-
-/// The outcome has the hash of a whole body, as in format version 2. See `bug-conflict-with-old-outcomes.md`.
-#[test]
-#[should_panic(expected = "equal actions conflict")]
-fn known_issue_equal_action_conflicts_with_an_old_outcome_at_another_price() {
-    let create_request = |price: u8| {
-        let (pinned_slot, deadline_ms, flags, token) = Default::default();
-        Request {
-            key: get_key(),
-            pinned_slot,
-            deadline_ms,
-            flags,
-            token,
-            body: vec![0, price].into(),
-            metadata: Default::default(),
-        }
-    };
-    let mut outcome = create_landing(Some(create_request(1).compute_hashes().1));
-    outcome.details.time_ms = std::num::NonZeroU64::new(1);
-    let node = StubNode {
-        lookup: Some(Lookup::Found(outcome.clone())),
-        action_hash: Some(ActionHash(1)),
-        ..StubNode::default()
-    };
-    let mut shard = Shard::new(Arc::new(create_settings().create_cluster(A)), Arc::new(node));
-    shard.activate();
-    shard.handle_client_request(create_request(2), 0, SECOND);
-    acknowledge_outcome(&mut shard);
-    assert!(matches!(list_answers(&shard)[..], [(0, Answer::Final { .. })]));
-    assert_eq!(list_answers(&shard), [(0, Answer::Final { outcome, is_conflict: false })], "equal actions conflict");
 }
