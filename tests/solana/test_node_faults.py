@@ -96,12 +96,6 @@ def test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback(cluster: C
 @pytest.mark.usefixtures("shared_fallback")
 def test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback(cluster: Cluster) -> None:
     names = cluster.list_names()
-
-    def count_gap_fills() -> list[int]:
-        paths = [next(cluster.data_dir.rglob(f"{name}.log")) for name in names[:3]]
-        return [path.read_text().count("copied the peers' landings") for path in paths]
-
-    earlier_counts = count_gap_fills()
     try:
         cluster.run_command("fault", "kill", *names)
         height = cluster.node.get_height()
@@ -119,8 +113,10 @@ def test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback(clust
                 os.kill(pid, signal.SIGCONT)
         cluster.run_command("heal", *names[3:])
         cluster.wait_until_ready()
-        # Once one of the three is active, the others can recover from three peers instead.
-        assert any(count > earlier for count, earlier in zip(count_gap_fills(), earlier_counts, strict=True))
+        height = cluster.node.get_height()
+        for index in range(3):
+            wait_until("it has passed the gap", lambda index=index: cluster.get_status(index)["followed_slot"] > height)
+        cluster.wait_until_healthy()
     finally:
         cluster.run_command("heal")
 

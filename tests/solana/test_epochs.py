@@ -1,0 +1,100 @@
+"""Refusals, starts and stops that need an epoch record, and so a transaction of the record payer."""
+
+import contextlib
+import time
+import uuid
+from collections.abc import Iterator
+
+import pytest
+from solana_helpers import CONFIRMED, SOL, Cluster, build_action, build_transfer, create_address, wait_until
+from solders.pubkey import Pubkey
+
+RECORD_ADDRESS = Pubkey(bytes(16) + b"quorate.record.1")
+RECORD_FEE_LAMPORTS = 15_000
+
+
+def list_records(cluster: Cluster) -> list[str]:
+    """Returns the signatures, the newest first."""
+    entries = cluster.node.call_method("getSignaturesForAddress", str(RECORD_ADDRESS), CONFIRMED)
+    assert all(entry["err"] is None for entry in entries), entries
+    return [entry["signature"] for entry in entries]
+
+
+def refuse_intent(cluster: Cluster, index: int = 0) -> str:
+    intent_id = uuid.uuid4().hex
+    status, answer = cluster.call_api(index, f"/v1/settlements/{intent_id}?wait_ms=60000", {})
+    assert (status, answer.get("reason")) == (200, "not_started"), answer
+    return intent_id
+
+
+def land_transfer(cluster: Cluster, index: int = 0) -> str:
+    answer = cluster.submit_intent(
+        build_action([build_transfer(cluster.fee_payer, create_address(), SOL)]), index=index
+    )
+    assert answer["status"] == "submitted", answer
+    return str(answer["intent_id"])
+
+
+def restart_executors(cluster: Cluster, indexes: list[int]) -> None:
+    names = [cluster.list_names()[index] for index in indexes]
+    cluster.run_command("fault", "kill", *names)
+    started_at = time.monotonic()
+    cluster.run_command("heal", *names)
+    wait_until("they are ready", lambda: all(cluster.call_api(index, "/readyz")[0] == 200 for index in indexes))
+    print(f"{names} were ready after {time.monotonic() - started_at:.1f} s")
+
+
+@contextlib.contextmanager
+def kill_executors(cluster: Cluster, indexes: list[int]) -> Iterator[None]:
+    cluster.wait_until_healthy()
+    cluster.run_command("fault", "kill", *(cluster.list_names()[index] for index in indexes))
+    try:
+        yield
+    finally:
+        cluster.run_command("heal")
+        cluster.wait_until_ready()
+
+
+@pytest.mark.tower
+def test_refusal_and_restart_go_on_after_a_record_while_an_executor_is_down(cluster: Cluster) -> None:
+    with kill_executors(cluster, [4]):
+        record_count, started_at = len(list_records(cluster)), time.monotonic()
+        refused_id = refuse_intent(cluster)
+        print(f"the first refusal took {time.monotonic() - started_at:.1f} s")
+        restart_executors(cluster, [1])
+        assert len(records := list_records(cluster)) > record_count
+        transaction = cluster.node.get_transaction(records[0])
+        assert transaction["transaction"]["message"]["accountKeys"][0] == cluster.load_description()["record_payer"]
+        assert transaction["meta"]["fee"] == RECORD_FEE_LAMPORTS
+        landed_id = land_transfer(cluster, 1)
+    for index in range(len(cluster.executors)):
+        assert [cluster.read_outcome(index, each)["status"] for each in (refused_id, landed_id)] == [
+            "refused",
+            "submitted",
+        ]
+
+
+@pytest.mark.tower
+def test_three_executors_start_from_each_other_and_keep_their_answers(cluster: Cluster) -> None:
+    with kill_executors(cluster, [3, 4]):
+        refused_id, landed_id = refuse_intent(cluster), land_transfer(cluster)
+        restart_executors(cluster, [0, 1, 2])
+        assert [cluster.read_outcome(2, each)["status"] for each in (refused_id, landed_id)] == ["refused", "submitted"]
+        land_transfer(cluster, 2)
+        refuse_intent(cluster, 1)
+
+
+def test_stop_completes_while_an_executor_is_down_and_a_stopped_cluster_lands_records(cluster: Cluster) -> None:
+    with kill_executors(cluster, [4]):
+        try:
+            cluster.run_command("stop")
+            record_count = len(list_records(cluster))
+            restart_executors(cluster, [1])
+            assert len(list_records(cluster)) > record_count
+            assert cluster.get_status(1)["is_stopped"]
+        finally:
+            cluster.run_command("heal")
+            cluster.wait_until_ready()
+            cluster.run_command("resume")
+    cluster.wait_until_healthy()
+    land_transfer(cluster)
