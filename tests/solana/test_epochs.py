@@ -11,6 +11,8 @@ from solders.pubkey import Pubkey
 
 RECORD_ADDRESS = Pubkey(bytes(16) + b"quorate.record.1")
 RECORD_FEE_LAMPORTS = 15_000
+# A start reads 160 blocks, and uses the address index if over 128 remain.
+DOWNTIME_BLOCK_COUNT = 320
 
 
 def list_records(cluster: Cluster) -> list[str]:
@@ -96,5 +98,31 @@ def test_stop_completes_while_an_executor_is_down_and_a_stopped_cluster_lands_re
             cluster.run_command("heal")
             cluster.wait_until_ready()
             cluster.run_command("resume")
+    cluster.wait_until_healthy()
+    land_transfer(cluster)
+
+
+@pytest.mark.parametrize("indexes", [[0, 1, 2, 3, 4], [0, 1, 2]])
+def test_cold_start_skips_the_blocks_of_a_long_downtime(cluster: Cluster, indexes: list[int]) -> None:
+    names = [cluster.list_names()[index] for index in indexes]
+
+    def count_index_passes() -> list[int]:
+        paths = [next(cluster.data_dir.rglob(f"{name}.log")) for name in names]
+        return [path.read_text().count("read only the blocks that name the cluster's keys") for path in paths]
+
+    landed_id, earlier_counts = land_transfer(cluster), count_index_passes()
+    with kill_executors(cluster, [0, 1, 2, 3, 4]):
+        end_height = cluster.node.get_height() + DOWNTIME_BLOCK_COUNT
+        wait_until("the downtime ends", lambda: cluster.node.get_height() > end_height, 1)
+        started_at = time.monotonic()
+        cluster.run_command("heal", *names)
+        wait_until("they are ready", lambda: all(cluster.call_api(index, "/readyz")[0] == 200 for index in indexes))
+        wait_until(
+            "they have followed the downtime",
+            lambda: all(cluster.get_status(index)["followed_slot"] > end_height for index in indexes),
+        )
+        print(f"{names} had followed the downtime after {time.monotonic() - started_at:.1f} s")
+        assert all(count > earlier for count, earlier in zip(count_index_passes(), earlier_counts, strict=True))
+        assert cluster.read_outcome(1, landed_id)["status"] == "submitted"
     cluster.wait_until_healthy()
     land_transfer(cluster)

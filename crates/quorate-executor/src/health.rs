@@ -27,6 +27,8 @@ pub struct HealthPublisher {
     fallback_hashes: Vec<u32>,
     published: Arc<PublishedHealth>,
     logged: HealthStatus,
+    /// The ledger's slot when this executor became ready.
+    ready_slot: Option<Slot>,
     next_update_us: u64,
     next_log_us: u64,
 }
@@ -42,6 +44,7 @@ impl HealthPublisher {
             monitor,
             published,
             logged: HealthStatus::default(),
+            ready_slot: None,
             next_update_us: 0,
             next_log_us: 0,
         }
@@ -56,7 +59,7 @@ impl HealthPublisher {
         C: PeerChannel<quorate_gateway::Waiter>,
     {
         self.next_update_us = now_us + UPDATE_INTERVAL_US;
-        self.update_ledger(control.get_tracker());
+        self.update_ledger(control.get_tracker(), control.get_followed_slot());
         let input = self.collect_input(control.get_followed_slot(), control.get_state().pin_slot);
         let health = control.update_health(now_us, &mut self.monitor, &input);
         self.published.publish_status(health, now_us);
@@ -66,10 +69,14 @@ impl HealthPublisher {
         }
     }
 
-    fn update_ledger(&self, tracker: &MembershipTracker) {
+    fn update_ledger(&mut self, tracker: &MembershipTracker, followed_slot: Slot) {
         let ledger = &self.node.get_driver().ledger;
+        if self.node.is_ready() {
+            self.ready_slot.get_or_insert(ledger.get_ledger_slot());
+        }
         if let Some(solana) = ledger.get_solana() {
-            solana.set_recovering(!self.node.is_ready());
+            // A start with every peer ends before the blocks of the downtime are followed, and the fence waits for those.
+            solana.set_recovering(self.ready_slot.is_none_or(|slot| followed_slot < slot));
         }
         let is_independent = |peer, fallback_index: usize| {
             let hashes = tracker.get_peer_status(peer).heartbeat.health.node_hashes;

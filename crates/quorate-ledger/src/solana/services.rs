@@ -212,7 +212,8 @@ impl SolanaConnection {
         self.runtime.block_on(self.earlier_intent_check.get_or_try_init(check_fee_payers)).copied()
     }
 
-    /// Tells whether the executor is still recovering, so that reading old blocks is all that is urgent.
+    /// Tells whether the executor is not ready, or has not followed the blocks from before that. Reading those is then all
+    /// that is urgent.
     pub fn set_recovering(&self, is_recovering: bool) {
         self.pool.set_recovering(is_recovering);
     }
@@ -239,12 +240,6 @@ impl SolanaConnection {
     pub fn subscribe_skipped_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
         let limiter = Some(Arc::new(RateLimiter::new(self.settings.compute_audit_rate())));
         Ok(self.follow_source(BlockSource { key_lister: Arc::default(), limiter, ..self.blocks.clone() }, from_slot))
-    }
-
-    /// Like [`Self::subscribe_skipped_blocks`] at the full rate, for an executor that does not serve yet.
-    pub fn subscribe_old_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        // A pass over the address index cannot be interrupted, and would go on after the activation.
-        Ok(self.follow_source(BlockSource { key_lister: Arc::default(), ..self.blocks.clone() }, from_slot))
     }
 
     /// Returns the number of nodes that a quorum may share.

@@ -129,13 +129,6 @@ fn theft_that_the_index_omits_is_in_the_skipped_blocks() {
     assert_eq!(blocks[300].find_signed(|signer| *signer == AUTHORITY).count(), 1);
 }
 
-#[test]
-fn old_blocks_have_no_gap_during_a_recovery() {
-    let fixture = start_recovery(|_| ());
-    let blocks = fixture.connection.subscribe_old_blocks(FIRST_HEIGHT).unwrap().messages;
-    assert!(blocks.take(400).map(|block| block.unwrap().slot).eq(FIRST_HEIGHT..FIRST_HEIGHT + 400));
-}
-
 /// Returns the number of blocks that a recovery reads if `AUTHORITY` has 1,000,000 lamports, and no transaction that the
 /// node keeps. `earlier_balance` has lamports of it, and their height.
 fn count_blocks_with_an_idle_key(fee_payers: &'static [Address], earlier_balance: Option<(u64, Slot)>) -> Slot {

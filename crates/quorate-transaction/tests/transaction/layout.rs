@@ -128,11 +128,3 @@ fn list_that_no_leader_accepts_is_invalid() {
     }
     build_action(&wrap_instructions(vec![create_budget(1, 262_144), create_call(255)]), &[]).unwrap();
 }
-
-/// On a validator this memo exceeds the highest compute limit, so its transaction lands and fails.
-#[test]
-#[should_panic(expected = "a memo that cannot execute is built")]
-fn known_issue_memo_beyond_the_highest_compute_limit_is_not_refused() {
-    let action = wrap_instructions(vec![create_instruction(MEMO_PROGRAM, "한".repeat(110).as_bytes())]);
-    assert!(build_action(&action, &[]).is_err(), "a memo that cannot execute is built");
-}
