@@ -20,23 +20,7 @@ That changes the bytes of signed memos above 200,000 units, so it came with peer
 
 ## A memo that no limit covers landed and failed
 
-It cost a fee and the id. On Solana the ingress now computes a lower bound on the memos' units, and gives 400 `invalid_action` if that exceeds the transaction's limit, whether it is the default or the bot's.
-A build has no such check, so no bytes change and an upgrade splits no quorum. The simulated ledger runs no Memo program, and takes these memos as before.
-
-The bound comes from simulations on agave 4.2.2 of every code point below U+20000, and of every 97th above. The costs are irregular: combining marks end the program's search early, and an ideograph from U+20000 on takes 320 units.
-So 22 ranges without such characters have a value of their own, and any other character counts 200. In 4,174 further memos of each range's cheapest characters, the bound was at most 99.4% of the real cost.
-
-| character | the most that succeed | rejected from |
-| --- | --- | --- |
-| Korean | 105 | 107 |
-| Chinese | 126 | 128 |
-| Hiragana | 131 | 134 |
-| Emoji | 80 | 82 |
-| Thai | 282 | 286 |
+It cost a fee and the id. A first fix rejected a memo whose lower bound on the compute units exceeded the limit, from a table of 22 ranges of code points. A memo just below that bound still landed and failed.
+The ingress now uses the upper bound that sets the default limit; see `bug-token-batch-evades-limits.md`.
 
 **Not chosen.** A simulation at the ingress would be exact, but adds a round trip, and lets one node decide an error that the SDKs take for a property of the bytes.
-
-**What remains.** A memo between the two columns still lands and fails (`known_issue_memo_just_above_the_compute_unit_limit_is_rejected`), as can one whose excess comes from signers, other instructions or other characters.
-A chain that replaced the program at this address by a cheaper one would make the bound too high.
-
-**Test.** `memo_that_is_certain_to_exceed_the_compute_unit_limit_is_rejected_on_solana_only`.

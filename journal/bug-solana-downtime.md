@@ -60,3 +60,6 @@ its nodes have supplied no block meanwhile, and that start takes 13.8 s (`own_no
 **Limit.** Blocks that are full of the cluster's landings are still read one by one, as by an executor that was down long before the others.
 
 **Tests.** `cold_starts.rs` in `quorate-ledger`.
+
+**Epochs brought it back.** A start with every peer became ready before it had followed the downtime, and only an executor that was not ready used the index. The fence then stopped
+its votes until it had read every block. The index now applies until the executor has followed the slot at which it became ready. `test_cold_start_skips_the_blocks_of_a_long_downtime` fails without that.

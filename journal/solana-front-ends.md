@@ -1,6 +1,6 @@
 # Leaders, providers and sending services that differ from a test validator
 
-An independent tester (a model) reported these. Each fix covers its kind.
+An independent tester (a model) reported these. Each fix covers its kind, and the tester's scripts for the first six pass on a validator.
 
 | report | fix |
 | --- | --- |
