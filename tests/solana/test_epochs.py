@@ -64,7 +64,8 @@ def test_refusal_and_restart_go_on_after_a_record_while_an_executor_is_down(clus
         refused_id = refuse_intent(cluster)
         print(f"the first refusal took {time.monotonic() - started_at:.1f} s")
         restart_executors(cluster, [1])
-        assert len(records := list_records(cluster)) > record_count
+        records = list_records(cluster)
+        assert len(records) > record_count
         transaction = cluster.node.get_transaction(records[0])
         assert transaction["transaction"]["message"]["accountKeys"][0] == cluster.load_description()["record_payer"]
         assert transaction["meta"]["fee"] == RECORD_FEE_LAMPORTS

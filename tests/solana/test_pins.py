@@ -104,6 +104,10 @@ def test_request_without_a_price_pays_the_market_up_to_the_fee_limit(cluster: Cl
             cluster.run_command("heal")
 
 
+def encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
+
+
 def test_restarted_ingress_does_not_take_the_clusters_price_for_the_market(cluster: Cluster) -> None:
     """The first executor is down while the cluster pays, so it needs its peers, and those need their files."""
     prices, config_paths = itertools.count(20_000_000, 1_000), [Path(each["config"]) for each in cluster.executors]
@@ -114,7 +118,7 @@ def test_restarted_ingress_does_not_take_the_clusters_price_for_the_market(clust
         return any(fee["prioritizationFee"] == price for fee in cluster.node.call_method("getRecentPrioritizationFees"))
 
     def is_stored(price: int) -> bool:
-        return any(path.exists() and struct.pack("<Q", price) in path.read_bytes() for path in price_paths[1:])
+        return any(path.exists() and encode_varint(price) in path.read_bytes() for path in price_paths[1:])
 
     def pay_and_restart() -> bool:
         """Returns False if the payment has left the last 150 blocks before an answer has shown a lower price."""
