@@ -1,9 +1,9 @@
 //! Builds and signs requests of any shards. It holds no shard, so any thread can do it while others run the shards.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use quorate_types::{BuildError, RefusalReason, Request};
-use quorate_voting::{BuildId, BuildResults, MAX_BUILD_BATCH_COUNT};
+use quorate_voting::{BuildId, BuildResults, MAX_BUILD_BATCH_COUNT, Shard, SharedQueries};
 use smallvec::SmallVec;
 
 use crate::{Driver, Node, ShardInput};
@@ -41,10 +41,31 @@ impl<W> BuildBatch<W> {
     }
 }
 
+/// The shards share their workers, so the backup builds of one would prolong the backlog of another.
+#[derive(Default)]
+pub(super) struct SharedBacklog {
+    /// The monotonic time until which all shards defer their backup builds.
+    deferring_until_us: AtomicU64,
+    /// See [`Node::is_batching`].
+    batching_until_us: AtomicU64,
+}
+
+impl SharedBacklog {
+    /// Gives `shard` the deferral of the others, and them its own.
+    pub fn share_deferral<W>(&self, shard: &mut Shard<W, impl SharedQueries>) {
+        let shared_us = self.deferring_until_us.load(Ordering::Relaxed);
+        let until_us = shard.extend_deferral(shared_us);
+        if until_us > shared_us {
+            self.deferring_until_us.fetch_max(until_us, Ordering::Relaxed);
+            self.batching_until_us.fetch_max(shard.get_batching_end_us(), Ordering::Relaxed);
+        }
+    }
+}
+
 impl<D: Driver> Node<D> {
     /// Returns whether a recurring backlog makes full packets worth a wait at the monotonic time `now_us`.
     pub fn is_batching(&self, now_us: u64) -> bool {
-        now_us < self.batching_until_us.load(Ordering::Relaxed)
+        now_us < self.backlog.batching_until_us.load(Ordering::Relaxed)
     }
 
     /// Empties `batch`, and sends each shard its results.

@@ -1,8 +1,6 @@
 //! The calls of clients, and what they get back.
 
-use std::sync::atomic::Ordering;
-
-use quorate_rules::RefusedRequest;
+use quorate_rules::{RefusedRequest};
 use quorate_types::{IntentKey, Request, RequestMetadata, Slot, TokenId};
 use quorate_wire::{Backup, Rejection, Reply};
 
@@ -27,16 +25,14 @@ impl<D: Driver> Node<D> {
     /// Starts or joins the intent of each request.
     pub fn submit(&self, calls: impl Iterator<Item = ClientCall<D::Waiter>>) {
         let mut batches = self.create_shard_batches();
-        let is_pin_stale = self.is_pin_stale();
-        let min_pin_slot = self.min_pin_slot.load(Ordering::Relaxed);
-        let min_default_slot = self.min_default_pin_slot.load(Ordering::Relaxed);
+        let limits = self.pin_gate.get_limits(self.driver.get_monotonic_us());
         for ClientCall { request, waiter, timeout_us, has_default_pin } in calls {
             let has_old_pin =
-                request.pinned_slot < min_pin_slot && request.deadline_ms >= self.get_cluster_time_us() / 1000;
+                request.pinned_slot < limits.min_slot && request.deadline_ms >= self.get_cluster_time_us() / 1000;
             let may_start = !has_default_pin
-                || request.pinned_slot >= min_default_slot
+                || request.pinned_slot >= limits.min_default_slot
                 || request.deadline_ms <= self.get_cluster_time_us() / 1000 + LAST_PIN_LEAD_MS;
-            match self.check_serving(&request, is_pin_stale || has_old_pin) {
+            match self.check_serving(&request, limits.is_default_stale || has_old_pin) {
                 Ok(()) => batches.push(
                     request.key.to_prefix(),
                     ShardInput::ClientRequest { request, waiter, timeout_us, may_start },
@@ -45,11 +41,6 @@ impl<D: Driver> Node<D> {
             }
         }
         self.send_to_shards(&mut batches);
-    }
-
-    /// Returns whether the default pin is too old for a new intent.
-    fn is_pin_stale(&self) -> bool {
-        self.driver.get_monotonic_us() >= self.pin_expiry_us.load(Ordering::Acquire)
     }
 
     /// Passes each backup to its shard, where it waits for a peer's forward.

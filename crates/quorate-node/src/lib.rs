@@ -20,6 +20,7 @@ mod documents;
 mod driver;
 mod epoch_records;
 mod input;
+mod pin_gate;
 mod recovery_host;
 mod retention;
 mod router;
@@ -49,6 +50,8 @@ pub use router::{FrameRouter, Task};
 pub use worker::{ShardLoad, ShardWorker};
 
 use self::admission::QuorumPath;
+use self::builds::{SharedBacklog};
+use self::pin_gate::{PinGate};
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeSettings {
@@ -98,18 +101,10 @@ pub struct Node<D> {
     max_pin_slot: AtomicU64,
     /// See [`LocalStatus::restored_expiry_slot`](quorate_membership::LocalStatus::restored_expiry_slot).
     restored_expiry_slot: AtomicU64,
-    /// The monotonic time from which the default pin is too far behind the ledger for a new intent.
-    pin_expiry_us: AtomicU64,
-    /// Shortly after that time, a request with an older pin than this may have got it as the default. It is otherwise zero.
-    min_pin_slot: AtomicU64,
-    /// A default pin below this slot would be stale before a quorum builds it. It is `Slot::MAX` without a quorum.
-    min_default_pin_slot: AtomicU64,
+    pin_gate: PinGate,
     /// See [`NodeState::retention_watermark`].
     client_watermark: AtomicU64,
-    /// The monotonic time until which all shards defer their backup builds.
-    deferring_until_us: AtomicU64,
-    /// See [`Node::is_batching`].
-    batching_until_us: AtomicU64,
+    backlog: SharedBacklog,
     has_lost_history: bool,
     /// See [`PersistentState::is_complete`](quorate_wire::PersistentState::is_complete).
     is_disk_complete: AtomicBool,
@@ -146,12 +141,9 @@ impl<D: Driver> Node<D> {
             feed_slot: AtomicU64::new(0),
             max_pin_slot: AtomicU64::new(0),
             restored_expiry_slot: AtomicU64::new(0),
-            pin_expiry_us: AtomicU64::new(u64::MAX),
-            min_pin_slot: AtomicU64::new(0),
-            min_default_pin_slot: AtomicU64::new(0),
+            pin_gate: PinGate::new(),
             client_watermark: AtomicU64::new(0),
-            deferring_until_us: AtomicU64::new(0),
-            batching_until_us: AtomicU64::new(0),
+            backlog: SharedBacklog::default(),
             has_lost_history: replay.progress.copied_number.is_none(),
             is_disk_complete: AtomicBool::new(replay.progress.is_complete),
             last_logged_slot: AtomicU64::new(Slot::MAX),

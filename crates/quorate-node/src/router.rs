@@ -23,12 +23,6 @@ use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
 const TRACKER_INTERVAL_US: u64 = 1_000;
 /// After a stall of this length the waiting packets are too old to matter, and answering them would burden the peers.
 const STALE_INPUT_US: u64 = 300_000;
-/// For this long after an expired default pin was replaced, a request with a stale pin is rejected instead of refused.
-const OLD_PIN_HOLD_US: u64 = 1_000_000;
-/// Peers that return from a pause report their old slots first. For this long after a quorum has returned, a default pin
-/// may trail the newest slot by at most `MAX_RETURN_PIN_LAG_SLOTS`.
-const QUORUM_RETURN_US: u64 = 1_000_000;
-const MAX_RETURN_PIN_LAG_SLOTS: Slot = 2;
 
 /// The intervals at which an unfinished recovery reports what it waits for.
 const WAIT_REPORT_BACKOFF: Backoff = Backoff::from_us(2_000_000, 60_000_000);
@@ -63,10 +57,6 @@ pub struct FrameRouter<D: Driver, C> {
     record_sender: RecordSender,
     spending_reporter: SpendingReporter,
     advanced_us: u64,
-    /// Until this time a request may carry a default pin that has expired.
-    old_pin_until_us: u64,
-    /// See [`QUORUM_RETURN_US`].
-    quorum_return_end_us: u64,
     /// The time of the last [`Task::ReportWait`] or of the start, and the number of reports.
     wait_reports: (u64, u32),
     is_superseded: bool,
@@ -91,8 +81,6 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             record_sender: RecordSender::default(),
             spending_reporter: SpendingReporter::new(nonce),
             is_superseded: false,
-            old_pin_until_us: 0,
-            quorum_return_end_us: 0,
             node,
         };
         router.apply_effects();
@@ -133,14 +121,9 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let ledger_slot = input.ledger_slot.max(self.tracker.find_peer_slot());
         let is_isolated = input.ledger_round_trip_us.is_none();
         let pin_expiry_us = monitor.pin_expiry.update_expiry(now_us, self.state.pin_slot, ledger_slot, is_isolated);
-        // A gateway's thread can read the expired pin, and then the expiry of its successor.
-        if self.state.is_ready && now_us >= self.node.pin_expiry_us.load(Ordering::Relaxed) {
-            self.old_pin_until_us = now_us + OLD_PIN_HOLD_US;
-        }
         let min_pin_slot =
             (ledger_slot.max(self.state.pin_slot) + 1).saturating_sub(self.node.settings.max_pin_age_slots);
-        self.node.min_pin_slot.store(if now_us < self.old_pin_until_us { min_pin_slot } else { 0 }, Ordering::Relaxed);
-        self.node.pin_expiry_us.store(pin_expiry_us, Ordering::Release);
+        self.node.pin_gate.update_expiry(now_us, self.state.is_ready, pin_expiry_us, min_pin_slot);
         self.node.ledger_slot.store(ledger_slot, Ordering::Relaxed);
         monitor.update_health(now_us, &self.node.cluster, &mut self.tracker, input)
     }
@@ -349,7 +332,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let sources = (&*node.cluster, &self.tracker);
         node.quorum_path.store(self.path_monitor.update_path(self.advanced_us, sources, &local, get_link_queue_us));
         self.state = self.compute_state(local.newest_slot.unwrap_or(0));
-        self.publish_min_default_pin();
+        self.node.pin_gate.update_quorum(self.advanced_us, &self.state);
         let (reported_us, report_count) = self.wait_reports;
         let interval_us = WAIT_REPORT_BACKOFF.compute_delay_us(report_count);
         if let Some(wait) = self.tracker.get_recovery_wait().filter(|_| self.advanced_us >= reported_us + interval_us) {
@@ -373,19 +356,6 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         if let Some(report) = report {
             self.channel.send_frame(now_us, receivers, &Frame::Spending(report), Delivery::REPAIR);
         }
-    }
-
-    /// A signed pin cannot change, so no intent starts with a default one that a retry could improve.
-    fn publish_min_default_pin(&mut self) {
-        let min_slot = if !self.state.has_quorum {
-            self.quorum_return_end_us = self.advanced_us + QUORUM_RETURN_US;
-            Slot::MAX
-        } else if self.advanced_us < self.quorum_return_end_us {
-            self.state.newest_slot.saturating_sub(MAX_RETURN_PIN_LAG_SLOTS)
-        } else {
-            0
-        };
-        self.node.min_default_pin_slot.store(min_slot, Ordering::Relaxed);
     }
 
     fn compute_state(&self, own_slot: Slot) -> NodeState {

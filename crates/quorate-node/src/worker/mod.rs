@@ -133,18 +133,8 @@ impl<D: Driver> ShardWorker<D> {
         self.flush_effects();
         let limit = if batch.is_empty() && self.count_due_builds() == 0 { 0 } else { batch.count_free_lanes() };
         self.shard.take_builds(limit, |id, request| batch.push(self.shard_index, id, request.clone()));
-        self.share_deferral();
+        self.node.backlog.share_deferral(&mut self.shard);
         self.publish_state();
-    }
-
-    /// The shards share their workers, so the backup builds of one would prolong the backlog of another.
-    fn share_deferral(&mut self) {
-        let shared_us = self.node.deferring_until_us.load(Ordering::Relaxed);
-        let until_us = self.shard.extend_deferral(shared_us);
-        if until_us > shared_us {
-            self.node.deferring_until_us.fetch_max(until_us, Ordering::Relaxed);
-            self.node.batching_until_us.fetch_max(self.shard.get_batching_end_us(), Ordering::Relaxed);
-        }
     }
 
     fn update_time(&mut self) {
