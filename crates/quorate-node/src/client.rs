@@ -6,8 +6,6 @@ use quorate_wire::{Backup, Rejection, Reply};
 
 use crate::{Driver, Node, ShardInput};
 
-/// Past this many unfinished intents in all shards, new requests are rejected. They take about 2.5 KB each.
-const MAX_UNFINISHED_COUNT: u64 = 400_000;
 /// A pin from this long before the deadline lasts until then, so a later one would be of no use.
 const LAST_PIN_LEAD_MS: u64 = 1_500;
 
@@ -111,8 +109,8 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    pub(super) fn get_max_unfinished_count_per_shard(&self) -> u64 {
-        MAX_UNFINISHED_COUNT / self.settings.shard_count as u64
+    pub(super) fn get_max_live_count_per_shard(&self) -> u64 {
+        self.settings.max_live_count / self.settings.shard_count as u64
     }
 
     fn check_ready(&self, key: IntentKey) -> Result<(), Rejection> {
@@ -121,7 +119,7 @@ impl<D: Driver> Node<D> {
             Err(Rejection::Recovering)
         } else if self.driver.is_quarantined(key) {
             Err(Rejection::Damaged)
-        } else if load.get_live_count() > self.get_max_unfinished_count_per_shard() {
+        } else if load.get_live_count() > self.get_max_live_count_per_shard() {
             Err(Rejection::Overloaded)
         } else {
             Ok(())

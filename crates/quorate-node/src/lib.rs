@@ -62,6 +62,10 @@ pub struct NodeSettings {
     /// For how many more slots the intents that were accepted before then can get their outcomes.
     pub retention_grace_slots: u64,
     pub max_pin_age_slots: u64,
+    /// Past this many unfinished intents in all shards, new calls are rejected. They take about 2.5 KB each.
+    pub max_live_count: u64,
+    /// So many closed intents do not count toward that.
+    pub max_closed_count: usize,
     /// The most damaged records in one round of the repair.
     pub repair_batch_size: usize,
     pub record_identity: RecordIdentity,
@@ -75,6 +79,8 @@ impl NodeSettings {
             retention_slots: None,
             retention_grace_slots: retention::RETENTION_GRACE_SLOTS,
             max_pin_age_slots: MAX_PIN_AGE_SLOTS,
+            max_live_count: 400_000,
+            max_closed_count: 2_000_000,
             repair_batch_size: 65_536,
             record_identity: RecordIdentity::default(),
         }

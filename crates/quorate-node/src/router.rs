@@ -281,7 +281,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let _ = reply.send(result);
     }
 
-    /// Appends the present progress, with the retention watermark raised as far as the settings permit. Returns the floor.
+    /// Appends the present progress, with the retention watermark raised as far as the settings permit. Returns the watermark.
     fn append_checkpoint(&mut self) -> Slot {
         let followed_slot = self.tracker.get_persistent_state().coverage.followed.slot;
         self.raise_retention_watermark(if self.node.is_ready() { followed_slot } else { 0 });
@@ -289,7 +289,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         self.tracker.get_persistent_state().retention_watermark
     }
 
-    /// Raises the floor to the retention's distance from `slot`, and publishes it to the shards.
+    /// Raises the watermark to the retention's distance from `slot`, and publishes it to the shards.
     fn raise_retention_watermark(&mut self, slot: Slot) {
         self.tracker.raise_retention_watermark(self.node.settings.compute_retention_watermark(slot));
         self.node.view.store(Arc::new(self.tracker.get_view()));
@@ -428,7 +428,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.tasks.push_back(Task::ScanBlocks { followed_slot: followed.slot });
                 }
                 Effect::Activate => {
-                    // A log that was rolled back has a lower floor than the store has applied. The floor never
+                    // A log that was rolled back has a lower watermark than the store has applied. The watermark never
                     // falls again, so the state feed, whose slots are verified, bounds the reported final slot.
                     let feed_slot = self.node.feed_slot.load(Ordering::Relaxed);
                     self.raise_retention_watermark(self.node.driver.get_final_slot().min(feed_slot));

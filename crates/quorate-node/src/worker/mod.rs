@@ -23,8 +23,6 @@ use super::{BuildBatch, Driver, Node, RouterInput, ShardInput};
 /// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
 const DEFERRED_BATCH_COUNT: usize = 32;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
-/// So many closed intents in all shards displace no live one.
-const MAX_CLOSED_COUNT: usize = 2_000_000;
 
 /// What a shard publishes after each pass.
 #[derive(Default)]
@@ -248,11 +246,7 @@ impl<D: Driver> ShardWorker<D> {
             active_token_count: self.shard.count_active_tokens() as u64,
         };
         let has_memory = counts.total_count
-            <= compute_token_budget(
-                self.node.get_max_unfinished_count_per_shard(),
-                counts.token_count,
-                counts.total_count,
-            );
+            <= compute_token_budget(self.node.get_max_live_count_per_shard(), counts.token_count, counts.total_count);
         let remaining_us = (deadline_ms * 1000).checked_sub(self.time_us);
         let has_time = remaining_us
             .is_none_or(|remaining_us| self.admission.admits_request(self.now_us, key, remaining_us, counts));
@@ -271,14 +265,14 @@ impl<D: Driver> ShardWorker<D> {
             | Message::NoClaim { terms, .. } => (terms.key, 2),
             _ => return true,
         };
-        self.count_live_intents() <= factor * self.node.get_max_unfinished_count_per_shard()
+        self.count_live_intents() <= factor * self.node.get_max_live_count_per_shard()
             || self.shard.has_intent(key)
             || self.node.driver.may_have_outcome(key)
     }
 
     /// Closed intents can wait seconds for a member, so they have their own limit, and count only beyond it.
     fn count_live_intents(&self) -> u64 {
-        let max_closed_count = MAX_CLOSED_COUNT / self.node.settings.shard_count;
+        let max_closed_count = self.node.settings.max_closed_count / self.node.settings.shard_count;
         (self.shard.get_unfinished_count() - self.shard.get_closed_count().min(max_closed_count)) as u64
     }
 

@@ -131,7 +131,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 }
             }
             // An outcome that the store has dropped would appear in its stream a second time.
-            // The floor may come from a peer, and this store then still has the outcome and acknowledges it.
+            // The watermark may come from a peer, and this store then still has the outcome and acknowledges it.
             Message::Outcome { outcome, is_synced, is_ingress }
                 if !outcome.is_retained(self.shared.coverage.retention_watermark) =>
             {

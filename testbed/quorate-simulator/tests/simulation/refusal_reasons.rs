@@ -1,6 +1,6 @@
 //! All executors give one refusal the same value, which every member has accepted.
 
-use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Trigger, World};
+use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
 use quorate_types::{ExecutorIndex, ExecutorSet, OutcomeStatus, RefusalReason};
 
 use crate::collisions::start_global_world;
@@ -127,5 +127,20 @@ fn refusal_that_only_its_prover_has_stored_keeps_its_value_after_that_disk_is_lo
     [loss, wipe].into_iter().for_each(|fault| world.undo_fault(fault));
     let call = world.fire_trigger(&create_healthy_trigger(C));
     assert_eq!(await_outcome(&mut world, call), refusal);
+    finish_run(&mut world);
+}
+
+#[test]
+fn refusals_that_wait_for_a_member_displace_no_live_trigger() {
+    const MAX_LIVE_COUNT: u64 = 30;
+    let mut world = start_world(Settings { max_live_count: Some(MAX_LIVE_COUNT), shard_count: 1, ..create_settings() });
+    kill_executors(&mut world, &[E]);
+    for intent_number in 1..=10 * MAX_LIVE_COUNT {
+        world.fire_trigger(&Trigger { intent_number, ..create_healthy_trigger(A) });
+        world.run_for(2 * MS);
+    }
+    assert_eq!(world.get_unfinished_count() as u64, 4 * 10 * MAX_LIVE_COUNT);
+    world.fire_trigger(&create_trigger(A));
+    assert!(world.wait_until(100 * MS, |world| count_landings(world) == 1));
     finish_run(&mut world);
 }
