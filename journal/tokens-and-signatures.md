@@ -38,8 +38,12 @@ The first attempt made compact votes readable without a build, with four more by
 between regions (866 to 942 per intent), and `short_window_does_not_congest_links_that_carry_the_load` missed 4,708 of 29,994 intents. Taking those bytes from
 the digest would weaken the comparison of the bytes, and asking for the full record adds a round trip to every collision.
 
-Now an executor counts the unread votes as votes against its own. Once its own are void, it signs the rival to read them. While they are not, the
-losers find theirs void, and send their next ballots as full records. With three requests, the rival that it picks by its sender may be the wrong one.
+The second attempt counted the unread votes as votes against the own one, and signed the rival only once the own votes were void. The side whose
+version stayed viable then had to wait for full records. In `sweep --first-seed 900000 --seed-count 60 --max-rate 1000 --redundant-fraction 0.3`,
+the avoidable misses rose from 14 to 43 of 172,112 intents, all under two faults.
+
+Now an executor also signs the rival once a quorum has voted without a certificate, and the rival's sender is among the voters. Those bytes exist at the
+peer already, so they are not new. That sweep has SWEEP_COUNT misses. With three requests, the rival that is picked by its sender may be the wrong one.
 
 Two executors that get different requests at once still sign both. Agreeing first would add a delay between regions to every intent, and
 signing after a certificate of the unsigned message would send bytes that no quorum has matched.

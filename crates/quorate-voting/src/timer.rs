@@ -16,6 +16,8 @@ pub(super) enum Timer {
     Suspicion,
     /// The first votes, which show the spare executor whether it is excluded, are overdue.
     FirstVotes,
+    /// A quorum has voted without a certificate, and this executor builds a rival request to read its votes.
+    RivalVotes,
     /// A deferred backup build is reviewed.
     BackupBuild,
     /// A request that a peer's message refers to is overdue.

@@ -172,9 +172,10 @@ impl Policy {
 }
 
 /// Only a build can read a compact vote. Returns the withheld request that the unread votes probably name, once those votes
-/// keep all of this executor's own out of every certificate. Until then the voters' full records must serve.
+/// keep all of this executor's own out of every certificate, or a quorum has voted without one. In the second case the
+/// request's sender has voted, so the signature exists already.
 fn choose_rival_to_read<'a>(
-    context: &Context,
+    context: &mut Context,
     candidates: &'a Candidates,
     records: &Records,
     exchange: &Exchange,
@@ -182,14 +183,19 @@ fn choose_rival_to_read<'a>(
     let (cluster, tally) = (&context.shared.cluster, records.get_tally());
     let withheld = candidates.as_slice().iter().filter(|candidate| candidate.is_withheld());
     let candidate = withheld.max_by_key(|candidate| exchange.count_votes_like(candidate.sender))?;
+    let unread = (0..MAX_ROUND_COUNT).fold(ExecutorSet::EMPTY, |all, round| all | exchange.find_unread_voters(round));
     let is_void = |round| {
         let viability = tally.compute_viability(&cluster.quorums, round, exchange.find_unread_voters(round));
         tally
             .get_vote(cluster.get_own_index(), round)
             .is_none_or(|vote| viability == Viability::None || !viability.permits(&vote.version))
     };
-    let has_unread_votes = (0..MAX_ROUND_COUNT).any(|round| !exchange.find_unread_voters(round).is_empty());
-    (has_unread_votes && (0..tally.get_round_count(cluster.get_own_index())).all(is_void)).then_some(candidate)
+    if !unread.is_empty() && (0..tally.get_round_count(cluster.get_own_index())).all(is_void) {
+        return Some(candidate);
+    }
+    let is_tied =
+        unread.contains(candidate.sender) && (tally.get_authors() | unread).len() >= cluster.get_quorum_size();
+    (is_tied && context.poll_timeout(Timer::RivalVotes, context.shared.get_request_grace_us() / 2)).then_some(candidate)
 }
 
 /// Returns the version that the build of a withheld request will probably give: one that peers have voted for, or the
