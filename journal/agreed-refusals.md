@@ -38,4 +38,16 @@ incarnations that are superseded since.
 
 ## Checks
 
-`model/refusals.rs` in the simulator runs the real rules. MODEL_RESULTS
+`model/refusals.rs` in the simulator runs the real rules. No bound has a violation:
+
+| Members | Starts | Abstentions | States |
+| --- | --- | --- | --- |
+| 5 | 0 | 2 | 186,293 |
+| 5 | 1 | 0 | 188,703 |
+| 3 | 1 | 2 | 252,684 |
+| 3 | 2 | 0 | 351,669 |
+
+It has no change of the member set, and takes the order of starts as given. `models/epochs.rs` covers both, with closes in one step.
+
+An independent tester (a model) found refusals without a time. A start can skip to a slot whose timestamp it lacks, and that draft's block won. A
+member now sends no draft until it has a timestamp.

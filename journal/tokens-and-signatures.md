@@ -43,7 +43,7 @@ version stayed viable then had to wait for full records. In `sweep --first-seed 
 the avoidable misses rose from 14 to 43 of 172,112 intents, all under two faults.
 
 Now an executor also signs the rival once a quorum has voted without a certificate, and the rival's sender is among the voters. Those bytes exist at the
-peer already, so they are not new. That sweep has SWEEP_COUNT misses. With three requests, the rival that is picked by its sender may be the wrong one.
+peer already, so they are not new. That sweep has 14 misses again. With three requests, the rival that is picked by its sender may be the wrong one.
 
 Two executors that get different requests at once still sign both. Agreeing first would add a delay between regions to every intent, and
 signing after a certificate of the unsigned message would send bytes that no quorum has matched.

@@ -139,6 +139,7 @@ fn refusals_that_wait_for_a_member_displace_no_live_trigger() {
         world.fire_trigger(&Trigger { intent_number, ..create_healthy_trigger(A) });
         world.run_for(2 * MS);
     }
+    world.run_for(50 * MS);
     assert_eq!(world.get_unfinished_count() as u64, 4 * 10 * MAX_LIVE_COUNT);
     world.fire_trigger(&create_trigger(A));
     assert!(world.wait_until(100 * MS, |world| count_landings(world) == 1));
