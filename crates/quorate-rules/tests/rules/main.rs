@@ -2,5 +2,6 @@
 
 mod epochs;
 mod fee_payers;
+mod refusal;
 mod strategies;
 mod tally;
