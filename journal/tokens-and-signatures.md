@@ -18,8 +18,7 @@ hear no outcome meanwhile and repeat the transmission.
 
 With caps the shortcut is off. The token selects the caps, and a later round could certify a token whose claim has no grant.
 
-The token stays null if the rounds cannot finish before the block or the deadline. After a restart the logged request counts unless the log or a source names a
-rival. Two starts from different sources could still disagree, if the bytes were sent without any certified version and each start sees only one token.
+If the rounds cannot finish before the block or the deadline, the landing is stored as provisional, and the executors settle its token from their logs.
 
 `quorate-simulator load workloads/redundant-bots.toml --scale 0.05`, 79,597 intents, one run each, since it is deterministic:
 
