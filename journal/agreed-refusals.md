@@ -49,8 +49,8 @@ incarnations that are superseded since.
 
 It has no change of the member set, and takes the order of starts as given. `models/epochs.rs` covers both, with closes in one step.
 
-A mutation in which the prover ignores accepted values beside drafts was not detected, and is in fact safe: once a value is final, no member has a draft.
-The rule that carries the safety is that a start copies the highest accepted value.
+Two mutations were not detected, because each rule masks the loss of the other within these bounds: a prover that ignores accepted values beside drafts, and a
+start that keeps its own accepted value in place of a source's higher one. The mutation `accepted-value-forgotten` removes both.
 
 An independent tester (a model) found refusals without a time. A start can skip to a slot whose timestamp it lacks, and that draft's block won. A
 member now sends no draft until it has a timestamp.
