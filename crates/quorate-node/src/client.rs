@@ -1,6 +1,6 @@
 //! The calls of clients, and what they get back.
 
-use quorate_rules::{RefusedRequest};
+use quorate_rules::RefusedRequest;
 use quorate_types::{IntentKey, Request, RequestMetadata, Slot, TokenId};
 use quorate_wire::{Backup, Rejection, Reply};
 

@@ -50,8 +50,8 @@ pub use router::{FrameRouter, Task};
 pub use worker::{ShardLoad, ShardWorker};
 
 use self::admission::QuorumPath;
-use self::builds::{SharedBacklog};
-use self::pin_gate::{PinGate};
+use self::builds::SharedBacklog;
+use self::pin_gate::PinGate;
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeSettings {

@@ -88,6 +88,7 @@ async fn each_of_10000_refusals_has_one_value_although_links_are_cut_and_provers
         streams.push(read_stream(&cluster, executor).await);
     }
     for (key, outcome) in &streams[0] {
+        assert!(outcome["intent_id"].is_string() && outcome["time_ms"].is_u64(), "{outcome}");
         assert_eq!(streams.iter().find(|stream| stream[key] != *outcome).map(|stream| &stream[key]), None, "{outcome}");
     }
 }
