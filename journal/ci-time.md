@@ -37,6 +37,9 @@ One run with a cold cache, apart from the validator, while other jobs kept the l
   first, so the tests waited 336 s for a step of 60 s. The installation now runs at the normal priority.
 - **The simulator's tests with the default thread pool.** Each of them started 32 threads beside the clusters. The runner now limits the pool.
 
+- **All jobs in one session.** With `sched_autogroup_enabled`, Linux divides the CPUs among sessions and applies `nice` only within one. Beside other
+  users' compilers, eight clusters shared one session's part, the load average reached 420, and the Solana tests got only 503. Each job now has its own session.
+
 ## Mutations
 
 Each of `cores / 4` workers has a copy of the source and of one built target directory. The profile `mutation` is incremental, so a

@@ -42,7 +42,8 @@ def start_job(job: Job, log_directory: Path) -> RunningJob:
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=subprocess.STDOUT,
-            process_group=0,
+            # Linux shares the CPUs equally among sessions, so a job with many threads then starves no other.
+            start_new_session=True,
         )
     return RunningJob(job, process, log_path, time.monotonic())
 

@@ -141,7 +141,8 @@ class DevCluster:
                 return False
             peers = [peer for peer in status["peers"] if peer["name"] in names]
             # A peer counts as divergent for 15 s after its last mismatch, and must vote again before that.
-            return all(peer["health"] in ("active", "slow", "divergent") and peer["slot_lag"] <= 1 for peer in peers)
+            is_voting = all(peer["health"] in ("active", "slow", "divergent") for peer in peers)
+            return is_voting and all(peer["slot_lag"] is not None and peer["slot_lag"] <= 1 for peer in peers)
 
         wait_until(f"health of {names}", lambda: all(map(is_healthy, names)))
 
