@@ -160,6 +160,12 @@ pub trait ChainFeed {
     /// need not be final yet.
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError>;
 
+    /// Returns by how many slots finality trails the state, if the ledger states that as a constant, and otherwise zero. It is
+    /// known once [`Self::subscribe_state`] has succeeded.
+    fn get_finality_slots(&self) -> u64 {
+        0
+    }
+
     /// Yields the final blocks from `from_slot` on, without a gap unless [`SolanaConnection::set_key_lister`] permits one.
     /// If the blocks before some later slot cannot hold a transaction of the cluster, the first block may be an empty one
     /// that stands for all of them.

@@ -7,10 +7,15 @@ use quorate_rules::{Epoch, RefusedRequest};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot};
 use quorate_voting::{BuildId, BuildResult, Event};
 use quorate_wire::{
-    Backup, CatchUpReply, Coverage, Delivery, Landing, Membership, Message, Reply, Ticket, UnfinishedIntent,
+    Backup, CatchUpReply, Coverage, Delivery, Landing, Membership, Message, Reply, StopId, Ticket, UnfinishedIntent,
 };
 
-use crate::stop::OperatorCommand;
+#[derive(Clone, Copy, Debug)]
+pub enum OperatorCommand {
+    Stop(Option<StopId>),
+    Resume,
+    Override,
+}
 
 /// A longer queue of a shard takes only input that cannot be repeated, which its source bounds.
 pub(super) const MAX_QUEUE_LENGTH: usize = 200_000;

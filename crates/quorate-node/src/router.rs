@@ -16,7 +16,7 @@ use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, Nod
 
 use crate::admission::PathMonitor;
 use crate::epoch_records::RecordSender;
-use crate::stop::OperatorCommand;
+use crate::input::OperatorCommand;
 use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
 
 /// Under load, the tracker is advanced this often. An idle executor advances it for each heartbeat.
@@ -309,6 +309,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             newest_slot: ledger.newest_slot,
             newest_time_ms: ledger.newest_time_ms,
             final_slot: driver.get_final_slot(),
+            finality_slots: ledger.finality_slots,
             ledger_id: ledger.genesis_hash.map_or(0, |hash| u32::from_le_bytes(hash.as_chunks().0[0])),
             incomplete_slots: ledger.incomplete_slots,
             followed_slot: self.get_followed_slot(),

@@ -6,16 +6,10 @@ use std::sync::atomic::Ordering;
 use quorate_membership::MAX_LEASE_US;
 use quorate_wire::{Message, StopId};
 
+use crate::input::OperatorCommand;
 use crate::{Driver, Node, RouterInput};
 
 const POLL_INTERVAL_US: u64 = 2_000;
-
-#[derive(Clone, Copy, Debug)]
-pub enum OperatorCommand {
-    Stop(Option<StopId>),
-    Resume,
-    Override,
-}
 
 impl<D: Driver> Node<D> {
     /// Applies this executor's stop, and waits until the peers know of it, or for the length of a lease. Once this has

@@ -38,6 +38,10 @@ impl LedgerState {
         self.report.lock().clone()
     }
 
+    pub fn get_finality_slots(&self) -> u64 {
+        self.connection.get_finality_slots()
+    }
+
     pub fn get_link_status(&self) -> LinkStatus {
         self.report.lock().link
     }

@@ -1,6 +1,7 @@
 //! The [`LedgerConnection`] to the simulated ledger. Pings measure the link's delay, and probes test its MTU.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,7 @@ pub struct SimulatedConnection {
     link: Mutex<Link>,
     /// The newest state of any subscription. The next one continues it, because a snapshot takes longer than a window.
     window: Arc<Mutex<Option<SlotWindow>>>,
+    finality_slots: AtomicU64,
 }
 
 impl SimulatedConnection {
@@ -86,6 +88,7 @@ impl SimulatedConnection {
             created_at: now,
             link: Mutex::new(link),
             window: Arc::default(),
+            finality_slots: AtomicU64::new(0),
         })
     }
 
@@ -165,10 +168,12 @@ impl ChainFeed for SimulatedConnection {
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError> {
         let newest_window = Arc::clone(&self.window);
         let mut window = newest_window.lock().expect("no holder panics").clone();
-        let Subscription { identity, messages } = convert_stream(match &window {
+        let stream = match &window {
             Some(window) => self.ledger.resume_state(window.get_newest_slot(), self.feed_timeout)?,
             None => self.ledger.subscribe_state(self.feed_timeout)?,
-        });
+        };
+        self.finality_slots.store(stream.hello.finality_slots.into(), Ordering::Relaxed);
+        let Subscription { identity, messages } = convert_stream(stream);
         let apply_message = move |message: Result<_, LedgerError>| {
             match (message?, &mut window) {
                 (StateMessage::Snapshot(snapshot), _) => window = Some(SlotWindow::from_snapshot(&snapshot)),
@@ -181,6 +186,10 @@ impl ChainFeed for SimulatedConnection {
             Ok(window.clone().expect("each message sets the window"))
         };
         Ok(Subscription { identity, messages: Box::new(messages.map(apply_message)) })
+    }
+
+    fn get_finality_slots(&self) -> u64 {
+        self.finality_slots.load(Ordering::Relaxed)
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {

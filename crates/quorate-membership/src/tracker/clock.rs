@@ -11,8 +11,6 @@ use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 use quorate_wire::{ClockSample, Cluster};
 use smallvec::SmallVec;
 
-use super::view::Peer;
-
 /// Bounds widen by one microsecond per this many: 50 parts per million of drift.
 const DRIFT_DIVISOR: u64 = 20_000;
 /// A peer's clock is unusable while its bounds are wider than this, which exceeds the longest round trip that permits a lease.
@@ -23,7 +21,7 @@ pub const CLOCK_TOLERANCE_US: u64 = 50_000;
 const PAUSE_TOLERANCE_US: u64 = 10_000;
 
 /// A peer's clock is left out after this much silence, if a quorum of clocks remains.
-const CLOCK_EXPIRY_US: u64 = 10_000_000;
+pub(super) const CLOCK_EXPIRY_US: u64 = 10_000_000;
 
 /// A block whose timestamp is further ahead of cluster time shows that this is behind.
 const MAX_BLOCK_LEAD_US: u64 = 2_000_000;
@@ -38,16 +36,16 @@ pub(super) struct ClusterClock {
 }
 
 impl ClusterClock {
-    /// Returns the earliest and the latest that cluster time minus the monotonic clock can be, if enough clocks agree.
+    /// Returns the earliest and the latest that cluster time minus the monotonic clock can be, if enough clocks agree. It
+    /// prefers the `recent` peers, which were heard within [`CLOCK_EXPIRY_US`].
     pub fn update_bounds_us(
         &mut self,
-        now_us: u64,
         cluster: &Cluster,
-        peers: &[Peer; MAX_EXECUTOR_COUNT],
+        clocks: [&PeerClock; MAX_EXECUTOR_COUNT],
+        recent: ExecutorSet,
         own_offset_us: i64,
     ) -> Option<(i64, i64)> {
         let (own_index, quorum_size) = (cluster.get_own_index(), cluster.get_quorum_size());
-        let clocks = peers.each_ref().map(|peer| &peer.clock);
         let steps_us = self.backward_steps.update_steps(clocks, (own_index, own_offset_us), quorum_size);
         let find_bounds_us = |contributors: ExecutorSet| {
             let get_bounds_us = |peer: ExecutorIndex| {
@@ -68,7 +66,6 @@ impl ClusterClock {
                 bounds_us.clone().count() > quorum_size && bounds_us.filter(agrees).count() >= quorum_size;
             Some(((earliest_us, latest_us), has_spare_clock))
         };
-        let recent = cluster.peers.filter(|peer| peers[peer].is_heard_within(now_us, CLOCK_EXPIRY_US));
         let (bounds_us, has_spare_clock) = find_bounds_us(recent).or_else(|| find_bounds_us(cluster.peers)).unzip();
         self.has_spare_clock = has_spare_clock == Some(true);
         self.offset_us = bounds_us.map(|(_, latest_us)| latest_us).or(self.offset_us);

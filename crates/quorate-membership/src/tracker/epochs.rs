@@ -67,6 +67,11 @@ impl MembershipTracker {
         self.epochs.max_pin_slot
     }
 
+    /// The fence counts from a final block, so it includes the delay of finality that the ledger states.
+    pub(super) fn get_fence_slots(&self) -> u64 {
+        self.cluster.settings.fence_slots + self.local.finality_slots
+    }
+
     /// Returns the record that the driver should keep sending to the ledger.
     pub fn get_endorsed_record(&self) -> Option<&EpochRecord> {
         self.epochs.endorsed.as_ref()
@@ -157,7 +162,7 @@ impl MembershipTracker {
         followed_slots.push(self.local.followed_slot);
         followed_slots.sort_unstable();
         let peer_final_slot = self.cluster.peers.iter().map(|peer| get_status(peer).final_slot).min().unwrap_or(0);
-        let fence_slots = self.cluster.settings.fence_slots;
+        let fence_slots = self.get_fence_slots();
         self.epochs.max_pin_slot =
             compute_max_pin_slot(self.local.followed_slot, peer_final_slot, fence_slots).max(self.epochs.max_pin_slot);
         if let Some(slot) = followed_slots.into_iter().nth_back(self.cluster.get_quorum_size() - 1)

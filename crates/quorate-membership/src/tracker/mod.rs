@@ -101,6 +101,8 @@ pub struct LocalStatus {
     /// The timestamp of the newest slot on the state feed, or zero.
     pub newest_time_ms: u64,
     pub final_slot: Slot,
+    /// See [`LedgerStatus::finality_slots`](quorate_wire::LedgerStatus::finality_slots).
+    pub finality_slots: u64,
     /// The first bytes of the ledger's genesis hash, or zero while that is unknown.
     pub ledger_id: u32,
     /// See [`Heartbeat::incomplete_slots`].
@@ -429,7 +431,9 @@ impl MembershipTracker {
             quorum_reply.map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000)
         };
         let own_offset_us = self.local.wall_offset_us;
-        let bounds_us = self.clock.update_bounds_us(now_us, &self.cluster, peers, own_offset_us);
+        let recent = self.cluster.peers.filter(|peer| peers[peer].is_heard_within(now_us, clock::CLOCK_EXPIRY_US));
+        let bounds_us =
+            self.clock.update_bounds_us(&self.cluster, peers.each_ref().map(|peer| &peer.clock), recent, own_offset_us);
         let earliest_offset_us = bounds_us.map_or(own_offset_us, |(earliest_us, _)| earliest_us);
         let clock_offset_us = self.clock.offset_us.unwrap_or(own_offset_us);
         self.view = View {

@@ -182,7 +182,7 @@ impl MembershipTracker {
         let is_named = Some(epoch.record.incarnations.0[settings.own_index]) == self.incarnation;
         if self.start.stage == RecoveryStage::Copying && is_named {
             let expiry_slot =
-                compute_superseded_expiry_slot(epoch.block.slot, settings.fence_slots, settings.lifetime_slots);
+                compute_superseded_expiry_slot(epoch.block.slot, self.get_fence_slots(), settings.lifetime_slots);
             self.enter_stage(RecoveryStage::Registered { number: epoch.record.number, expiry_slot });
         }
         let registered_number = match self.start.stage {

@@ -290,7 +290,8 @@ impl<W> Intent<W> {
             }
             return true;
         }
-        if source == OutcomeSource::Block && context.header.deadline_ms.is_none() {
+        let is_unknown = voting.discard_expired_certificate(&outcome) || context.header.deadline_ms.is_none();
+        if source == OutcomeSource::Block && is_unknown {
             context.report_event(Event::UnknownLanding { slot: outcome.slot });
         }
         let finished = Finished::from_voting(context, voting, outcome, source);

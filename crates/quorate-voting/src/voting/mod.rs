@@ -306,6 +306,13 @@ impl Voting {
         }
     }
 
+    /// Discards a certificate that expired before the landing `outcome`, and returns whether there was one. A clone of one of
+    /// its voters may have waited out that expiry across a partition, and then have voted for another version.
+    pub fn discard_expired_certificate(&mut self, outcome: &Outcome) -> bool {
+        let has_expired = |certificate: &mut Certificate| certificate.version.expiry_slot < outcome.slot;
+        outcome.get_signature().is_some() && self.certificate.take_if(has_expired).is_some()
+    }
+
     /// Returns whether this executor built the request that has landed in other bytes.
     pub fn has_built_landed_request(&self) -> bool {
         match self.exchange.find_landing_report(&self.candidates) {

@@ -27,6 +27,8 @@ pub struct LedgerStatus {
     pub newest_slot: Option<Slot>,
     /// The timestamp of the newest slot on the state feed, or zero.
     pub newest_time_ms: u64,
+    /// The constant distance from the newest slot to the final one, or zero if the ledger states none. It is known with `newest_slot`.
+    pub finality_slots: u64,
     /// The stored genesis hash, or else the one that the ledger has stated.
     pub genesis_hash: Option<GenesisHash>,
     /// See [`Heartbeat::incomplete_slots`](crate::Heartbeat::incomplete_slots).

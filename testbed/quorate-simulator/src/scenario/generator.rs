@@ -54,7 +54,7 @@ pub(super) struct Generator {
     /// The longest round trip, but at least 20 ms: the time scale of one vote.
     pub scale_us: u64,
     pub duration_us: u64,
-    trigger_times_us: Vec<u64>,
+    pub trigger_times_us: Vec<u64>,
     snapshot_times_us: Vec<u64>,
     /// When each fault that kills a process ends, and the span of the recovery that follows.
     pub restart_times_us: Vec<u64>,
@@ -277,9 +277,8 @@ impl Generator {
             let targets = match (kind, self.random.random_range(0..20)) {
                 (FaultKind::ClockSkew { .. }, 2..) | (FaultKind::ClockSlew { .. }, _) => skewed,
                 (FaultKind::OmittedLandings | FaultKind::MissingBlocks, _) => omitting,
-                // In a cold start, only its own blocks tell an executor what a rollback has erased.
-                (FaultKind::Rollback { .. }, 0..9) => self.draw_subset() - omitting,
-                (FaultKind::Rollback { .. }, _) => self.draw_executors(1) - omitting,
+                (FaultKind::Rollback { .. }, 0..9) => self.draw_subset(),
+                (FaultKind::Rollback { .. }, _) => self.draw_executors(1),
                 (FaultKind::EmergencyStop, 4..) => self.draw_executors(self.executor_count / 2 + 1),
                 (FaultKind::LedgerLoss { .. } | FaultKind::LedgerDelay { .. }, _) | (_, 0..2) => {
                     ExecutorSet::from_count(self.executor_count)

@@ -38,7 +38,7 @@ impl Generator {
             while phase > 0 && !(hidden & previous).is_empty() && self.random.random_bool(0.9) {
                 hidden = self.draw_minority();
             }
-            self.add_disk_faults(scenario, phase, phase_us, [hidden, previous, omitting]);
+            self.add_disk_faults(scenario, phase, phase_us, hidden | previous);
             let kind = match self.random.random_range(0..4) {
                 0 => FaultKind::Kill,
                 _ => FaultKind::LinkPartition { peers: all - hidden },
@@ -64,11 +64,10 @@ impl Generator {
         }
     }
 
-    fn add_disk_faults(&mut self, scenario: &mut Scenario, phase: u64, phase_us: u64, sets: [ExecutorSet; 3]) {
-        let [hidden, previous, omitting] = sets;
+    fn add_disk_faults(&mut self, scenario: &mut Scenario, phase: u64, phase_us: u64, avoided: ExecutorSet) {
         let all = ExecutorSet::from_count(self.executor_count);
-        let targets = if self.random.random_bool(0.6) { all - hidden - previous } else { self.draw_minority() };
-        for target in (targets - omitting).iter().filter(|_| phase > 0) {
+        let targets = if self.random.random_bool(0.6) { all - avoided } else { self.draw_minority() };
+        for target in targets.iter().filter(|_| phase > 0) {
             let snapshot_index = self.random.random_range(0..phase as usize);
             let rollback = FaultKind::Rollback { snapshot_index, scope: RollbackScope::Everything };
             let kind = choose(&mut self.random, &[rollback, rollback, rollback, FaultKind::Wipe, FaultKind::Kill]);
@@ -143,6 +142,7 @@ impl Generator {
                 window_ms: 1000,
                 ..self.draw_trigger(intent_number)
             };
+            self.trigger_times_us.push(phase * phase_us + offset_us);
             scenario.add_trigger(phase * phase_us + offset_us, trigger);
         }
     }

@@ -117,6 +117,20 @@ fn fence_stops_an_original_whose_side_gets_no_blocks() {
 }
 
 #[test]
+fn expired_certificate_of_the_original_explains_no_landing_of_the_clone() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets([A, B, C]));
+    split_cluster(&mut world);
+    world.fire_trigger(&create_trigger(B));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_clone_active(A)));
+    world.run_for(SECOND);
+    let call = world.fire_trigger(&Trigger { action: ActionKind::Instructions, ..create_trigger(D) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    world.run_for(SECOND);
+    finish_run(&mut world);
+}
+
+#[test]
 fn lagging_scanners_cost_no_landing_while_every_peer_is_heard() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::BlockLag { delay_us: 15 * SECOND }.with_targets(ALL));

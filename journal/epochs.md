@@ -1,0 +1,42 @@
+# Epochs on the ledger
+
+## Problem
+
+A start guessed whether its disk was stale, from inodes, a file in `/dev/shm` and the peers' memories. A block-level rollback after a reboot
+defeated every sign and lost refusals. A clone across a partition landed an id twice. Each further sign also blocked starts that were safe.
+
+## Decision
+
+No rule asks whether a disk is stale. A start without every peer lands a record that names its incarnation, a fence makes every voter read that record, and
+refusals and final stops are stored on every member. `docs/protocol.md` has the arguments.
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| The record payer's signature authenticates a record. | A MAC in the memo | Every holder of the MAC's key would hold the payer's too. |
+| A record is self-contained. | A hash chain | An empty disk needs only the newest record, and a node may have purged the older ones. |
+| Three heartbeats with equal knowledge decide a record. | The verified slot | A start needs the record before its store can be compared. |
+| The content breaks a tie within a slot. | The index in the block | An omitting node shifts the indexes. |
+| A start asks for a record once a peer is silent, or after 1.5 s. | Always | A restart with every peer up needs no ledger write. |
+| Active peers repeat a start's record after 1 s. | Only the starting executor sends it | Its own submissions may be lost. |
+| A final stop needs one command id on every member. | Any stop on every member | A resume that is unknown here may have revoked an older one. |
+| The override is a flag in heartbeats that lasts 10 s per call. | A flag in the record | An interrupted command leaves no override behind. |
+
+An empty disk may now be a source, which lets a cluster start after it has lost three. The price is that three volumes which were not mounted, and which return
+later, are three stale disks.
+
+## Numbers
+
+In the simulator, with 400 ms slots, a start takes under 0.5 s with every peer, under 1 s with three, and 6.4 to 7.6 s with two.
+
+| Model | States |
+| --- | --- |
+| Stop, one disk fault and two records | 1,414,494 |
+| Stop, two disk faults and one record | 1,399,875 |
+| Override, two lost disks and two records | 2,787,202 |
+| Two competing records, two omitting nodes | 2,514,102 |
+
+## What failed
+
+- Three competing records, and the override with arbitrary set changes, exceed the memory. Their bounds are lower.
+- The model lands an id after a final stop if a join ignores the stop (`join_ignores_stop`): the removed executors never stored it. The design had that rule only for starts.
+- Independent random faults are too short for a removal or a two-peer start, so one seed in seven now draws long phases.
