@@ -42,3 +42,12 @@ with the report of a document in the role of an accepted refusal.
   `apply` itself fails in that case, and the checker now agrees with it.
 - The frame tag 0x7e seemed free, and was not.
 - A generated authority seemed to have a P-256 key. The library's default is P-384.
+
+## DNS names
+
+The document keeps a machine's name, and each executor resolves it. Resolving in `apply` would need a new document whenever a container
+restarts, and the operator's resolver may not see the cluster's names. One thread repeats the lookups every second with the system's
+resolver, which reports no TTL. A failed lookup keeps the last address, unless another peer's name has taken it.
+
+With a private hosts file, an executor was restarted at another address, and its peer reported `serving` 1.1 s after it had resolved that.
+The automated tests use only `localhost` and a unit test of the table. Nothing has run in Kubernetes.
