@@ -1,7 +1,7 @@
 //! The earlier secrets of a token with the scope `admin`, one per line and newest first.
 //!
-//! An executor accepts only an earlier secret until the operator has copied its `tokens.toml`, and an emergency stop
-//! must work meanwhile. No command learns when that copy has happened, so a revocation keeps the file.
+//! An executor accepts only an earlier secret until it has the cluster document with the new one, and an emergency stop
+//! must work meanwhile. These commands do not learn when that has happened, so a revocation keeps the file.
 
 use std::path::Path;
 
