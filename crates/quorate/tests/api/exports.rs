@@ -1,6 +1,8 @@
 //! `quorate outcomes` is complete and right, or it fails and says what is missing.
 
+use std::io::Read;
 use std::process::{Child, Stdio};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -102,8 +104,7 @@ async fn outcomes_are_exported_by_period_token_and_id() {
 async fn every_executor_exports_equal_rows_after_all_disks_were_replaced_under_load() {
     const BOUND_COUNT: u64 = 1_000;
     let cluster = TestCluster::start().await;
-    let (client, is_finished) =
-        (std::sync::Arc::new(cluster.connect(0).await), std::sync::Arc::new(AtomicBool::new(false)));
+    let (client, is_finished) = (Arc::new(cluster.connect(0).await), Arc::new(AtomicBool::new(false)));
     let load = tokio::spawn({
         let is_finished = is_finished.clone();
         async move {
@@ -268,4 +269,31 @@ async fn stalled_disk_does_not_fail_an_export() {
     wait_until(async || cluster.get(3, "/v1/status").await.1["outcome_count"] == 1).await;
     let (exit_code, text) = cluster.run_command(&["outcomes"]);
     assert_eq!((exit_code, text.matches("\"signature\"").count()), (0, 1), "{text}");
+}
+
+#[tokio::test]
+async fn empty_disk_exports_a_copied_segment_and_a_disk_that_is_lost_during_an_export_is_reported() {
+    const OUTCOME_COUNT: u64 = 300_000;
+    let cluster = TestCluster::start_with(|options| options.preloaded_intent_count = OUTCOME_COUNT).await;
+    cluster.cluster.undo_fault(cluster.apply_fault(FaultKind::Wipe, &cluster.description.executors[0].name)).unwrap();
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    let [copied, original] = [0, 1].map(|executor| {
+        let output = spawn_export(&cluster, executor, &[]).wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let mut lines = Vec::from_iter(String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned));
+        lines.sort_unstable();
+        lines
+    });
+    assert!(copied.len() as u64 == OUTCOME_COUNT && copied == original, "row_count={}", copied.len());
+
+    // The pipe and the stream's window hold only a part of the rows.
+    let mut process = spawn_export(&cluster, 1, &[]);
+    process.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.cluster.undo_fault(cluster.apply_fault(FaultKind::Wipe, &cluster.description.executors[1].name)).unwrap();
+    let output = process.wait_with_output().unwrap();
+    let text = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(3) && text.contains("after position") | text.contains("at position"),
+        "{text}"
+    );
 }
