@@ -83,6 +83,7 @@ impl<D: Driver> Node<D> {
         while let Some(&(_, key)) = landings.unknown.first()
             && let Ok(Some(outcome)) = self.driver.read_outcome(key).await
             && outcome.details.charge.is_some()
+            && !outcome.is_provisional
         {
             landings.unknown.pop_first();
             landings.add_outcome(&outcome);

@@ -34,9 +34,9 @@ pub struct UnsummedLandings {
 }
 
 impl UnsummedLandings {
-    /// Takes each outcome once, and again if it is among `unknown`.
+    /// Takes each outcome once, and again if it is among `unknown`. A provisional charge may be another token's, so it is unknown.
     pub fn add_outcome(&mut self, outcome: &Outcome) {
-        match (outcome.get_signature(), &outcome.details.charge) {
+        match (outcome.get_signature(), outcome.details.charge.as_ref().filter(|_| !outcome.is_provisional)) {
             (None, _) => {}
             (Some(_), None) => _ = self.unknown.insert((outcome.slot, outcome.key)),
             (Some(_), Some(charge)) => {

@@ -26,12 +26,7 @@ pub fn list_usage(world: &World) -> Vec<(u64, u64)> {
 /// Expects every running executor to show the ledger's sum, and to block no further unit.
 #[track_caller]
 pub fn await_exact_usage(world: &mut World) {
-    let has_omission = world.get_history().intents.values().any(|intent| !intent.overlooked_by.is_empty());
-    let is_exact = |world: &World| {
-        list_usage(world)
-            .iter()
-            .all(|&(spent, reserved)| spent + reserved == sum_transfers(world) && (has_omission || reserved == 0))
-    };
+    let is_exact = |world: &World| list_usage(world).iter().all(|&usage| usage == (sum_transfers(world), 0));
     assert!(world.wait_until(TIMEOUT_US, is_exact), "sum={} usage={:?}", sum_transfers(world), list_usage(world));
 }
 
