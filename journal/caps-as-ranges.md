@@ -87,6 +87,9 @@ claims and once for settlements, and consecutive claims merge into one range.
 
 ## What remains
 
-- The coverage check uses a landing's charge even if no certificate confirms its token. With two tokens, equal bytes, a stale disk and a start beside
-  two peers, a token's sum can be low by that intent.
+- On real processes at 40,000 intents/s, `peak.toml` and `one-executor-fails.toml` with caps had no miss and no violation. But caps cost 6 to 8 µs per
+  intent and 270 to 340 bytes between regions, and the p99 is 14 ms above the floor instead of 4.6. The profile is flat: tree lookups that reserving
+  repeats, the pass over every changed intent's claims, allocations and encoding. One claim per batch is the remedy.
+- An account is named by its period's start, and a change of `period_s` is fixed at the signing, by the operator's clock. A longer period that arrives
+  late therefore starts among the discarded accounts. Discarding by the period's end would solve it.
 - Three lost disks at once are beyond the fault model. They lose the units of about the last second, before the other two adopt them.

@@ -82,8 +82,13 @@ impl Accounts {
             || self.by_id.get(&id).is_some_and(|account| account.check.has_passed)
     }
 
+    /// Returns whether the present account `id` starts among the discarded ones. A longer `period_s` that arrives late causes it.
+    fn is_discarded_early(&self, id: AccountId) -> bool {
+        (id.period_start_s + 1..=self.verified_time_s).contains(&self.min_period_start_s)
+    }
+
     pub fn has_unchecked_cap(&self) -> bool {
-        self.iter_present_accounts().any(|(_, id)| !self.is_checked(id))
+        self.iter_present_accounts().any(|(_, id)| !self.is_checked(id) || self.is_discarded_early(id))
     }
 
     /// Returns the caps for which only the checks keep the active executors from a quorum.
@@ -91,6 +96,7 @@ impl Accounts {
         let is_blocked = |&(_, id): &(&Cap, AccountId)| {
             let unchecked = self.by_id.get(&id).map_or(ExecutorSet::EMPTY, |account| account.check.held_for);
             (self.active_peers - unchecked).len() + usize::from(self.is_checked(id)) < self.quorum_size
+                || self.is_discarded_early(id)
         };
         let has_quorum = self.active_peers.len() + 1 >= self.quorum_size;
         self.iter_present_accounts().filter(move |_| has_quorum).filter(is_blocked).map(|(cap, _)| cap)

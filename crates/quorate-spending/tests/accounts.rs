@@ -26,7 +26,7 @@ fn create_charge(amount: u64) -> Charge {
 
 fn create_landing(slot: Slot, charge: Option<Charge>) -> Outcome {
     let mut outcome = Outcome::from_landing(IntentKey([slot as u8; 16]), SIGNATURE, BlockTime { slot, time_ms: 1 });
-    outcome.details.charge = charge;
+    (outcome.is_provisional, outcome.details.charge) = (charge.is_none(), charge);
     outcome
 }
 
@@ -247,4 +247,25 @@ fn initial_records_spend_the_first_units_and_leave_the_exact_remainder() {
     assert_eq!(issue_claim(56), None);
     let ranges = issue_claim(55).unwrap().iter_ranges().map(|(_, range)| (range.start, range.end)).collect::<Vec<_>>();
     assert_eq!(ranges, [(45, 100)]);
+}
+
+#[test]
+fn provisional_charge_is_not_summed() {
+    let executor = Executor::start(0, 10, 0..5);
+    let landing = Outcome { is_provisional: true, ..create_landing(15, Some(create_charge(3))) };
+    executor.verify_blocks(EXPIRY_SLOT, &[landing]);
+    let usage = &executor.meter.list_usage()[0];
+    assert_eq!((usage.spent, usage.sum_slot), (0, Some(14)));
+}
+
+#[test]
+fn known_issue_period_that_starts_among_the_discarded_ones_admits_nothing() {
+    let executor = Executor::start(0, 10, 0..5);
+    let create_period_landing =
+        |period_start_s| create_landing(15, Some(Charge { period_start_s, ..create_charge(1) }));
+    executor.verify_blocks(15, &[100, 200].map(create_period_landing));
+    assert!(!executor.meter.lock_accounts().has_unchecked_cap(), "the verified block precedes the discarded periods");
+    executor.meter.lock_accounts().set_verified_block(16, 200);
+    assert!(executor.meter.lock_accounts().has_unchecked_cap());
+    assert!(executor.try_reserve(0..1, EXPIRY_SLOT).is_none());
 }

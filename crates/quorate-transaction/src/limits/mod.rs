@@ -10,7 +10,7 @@ mod token_batch;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use quorate_types::{Budget, Cap, CapId, Charge, PeriodCaps, PeriodSchedule, RefusalReason, Resource, TokenId};
+use quorate_types::{Budget, Cap, CapId, Charge, PeriodCaps, RefusalReason, Resource, TokenId};
 pub use settings::{DataPrefix, InstructionPrefixes, Limits, MintLimits, TokenLimits};
 use smallvec::SmallVec;
 use solana_address::Address;
@@ -76,7 +76,7 @@ impl PolicyTable {
             .map(|(name, own)| (TokenId::from_name(name), own.apply_to(&limits)))
             .map(|(token, limits)| (token, create_policy(Some(token), limits)))
             .collect();
-        let schedule = PeriodSchedule { period_s: limits.period_s, change: limits.period_change };
+        let schedule = limits.get_schedule();
         let default_policy = create_policy(None, limits);
         Ok(Self { default_policy, token_policies, period_caps: PeriodCaps { schedule, caps } })
     }

@@ -111,9 +111,25 @@ impl Default for Limits {
 
 impl Limits {
     /// Makes these limits succeed `previous` at the Unix time `now_s`. If those have a cap, its period keeps its end.
+    /// Otherwise a new `period_s` starts a period at `now_s`, because the executors may have discarded the earlier ones.
     pub fn inherit_period(&mut self, previous: &Self, now_s: u64) {
-        let schedule = PeriodSchedule { period_s: previous.period_s, change: previous.period_change };
-        self.period_change = schedule.change_period(self.period_s, now_s).change.filter(|_| previous.has_caps());
+        self.period_change = if previous.has_caps() || self.period_s == previous.period_s {
+            previous.get_schedule().change_period(self.period_s, now_s).change
+        } else {
+            // The caller rejects `period_s = 0` afterwards.
+            let schedule = PeriodSchedule { period_s: self.period_s.max(1), change: None };
+            Some(PeriodChange { start_s: now_s, end_s: schedule.find_period(now_s).end })
+        };
+    }
+
+    /// Returns whether `newer` puts the Unix time `now_s` into another period, in which a cap of these limits is unused.
+    pub fn is_period_reset_by(&self, newer: &Self, now_s: u64) -> bool {
+        let [start_s, new_start_s] = [self, newer].map(|limits| limits.get_schedule().find_period(now_s).start);
+        self.has_caps() && start_s != new_start_s
+    }
+
+    pub(super) fn get_schedule(&self) -> PeriodSchedule {
+        PeriodSchedule { period_s: self.period_s, change: self.period_change }
     }
 
     /// Returns the values that an operator writes.

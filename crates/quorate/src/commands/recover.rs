@@ -16,7 +16,8 @@ use crate::reports::call_all;
 pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// Accepts that an id which only the unreachable executors know as refused can land if a bot sends it again.
+    /// Accepts that an id which only the unreachable executors know as refused can land if a bot sends it again, and that
+    /// the caps forget what only those have counted in the present period.
     #[arg(long, required = true)]
     force: bool,
     /// How long to wait for the epoch record and the blocks.

@@ -244,3 +244,22 @@ async fn two_documents_of_one_version_lower_the_margin_until_one_supersedes_both
     wait_for_document(&cluster, [0], ClusterDirectory::open(copies[1].path()).unwrap().get_document().get_id()).await;
     assert_eq!(cluster.submit(0, &create_memo("forbidden")).await["status"], "submitted");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn superseding_from_a_backup_with_another_period_length_keeps_the_count_of_a_cap() {
+    let cluster = TestCluster::start_with(|options| {
+        (options.limits.period_s, options.limits.max_transfer_lamports_per_period) = (1, Some(1_000));
+    })
+    .await;
+    let lengthen_period = |text: String| text.replace("period_s = 1\n", "period_s = 10000000000\n");
+    let [current, backup] = [(); 2].map(|()| copy_cluster_directory(&cluster));
+    [&current, &backup].into_iter().for_each(|copy| edit_cluster_file(copy.path(), lengthen_period));
+    assert_apply(current.path(), &["--timeout-s=60"], 0, "limits.period_s");
+    let has_long_period =
+        async || cluster.get(0, "/v1/status").await.1["caps"][0]["period_end_s"] == 10_000_000_000_u64;
+    wait_until(has_long_period).await;
+    assert_eq!(crate::spending::submit_transfer(&cluster, 0, "whole", 1_000).await, "submitted");
+
+    assert_apply(backup.path(), &["--supersede", "--timeout-s=60"], 0, "in force");
+    assert_eq!(crate::spending::submit_transfer(&cluster, 0, "beyond", 1).await, "period_limit_exceeded");
+}
