@@ -90,6 +90,9 @@ claims and once for settlements, and consecutive claims merge into one range.
 - On real processes at 40,000 intents/s, `peak.toml` and `one-executor-fails.toml` with caps had no miss and no violation. But caps cost 6 to 8 µs per
   intent and 270 to 340 bytes between regions, and the p99 is 14 ms above the floor instead of 4.6. The profile is flat: tree lookups that reserving
   repeats, the pass over every changed intent's claims, allocations and encoding. One claim per batch is the remedy.
+- With caps, 20,000 of 100,000 offered intents per second land, against 71,000 to 79,000 without, while four workers use 180% of a core. We have not
+  profiled it. The suspect is the accounts' one lock: a shard holds it for a whole pass over its claims, and the router for each report. Refusals and
+  second claims fragment the sets, and then each peer sends 96 ranges every 2 ms.
 - An account is named by its period's start, and a change of `period_s` is fixed at the signing, by the operator's clock. A longer period that arrives
   late therefore starts among the discarded accounts. Discarding by the period's end would solve it.
 - Three lost disks at once are beyond the fault model. They lose the units of about the last second, before the other two adopt them.

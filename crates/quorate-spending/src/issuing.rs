@@ -36,6 +36,16 @@ impl Accounts {
         })
     }
 
+    /// Returns whether `charge` would take the spent and the reserved units of a cap past its half.
+    pub fn is_past_half(&self, charge: &Charge) -> bool {
+        iter_amounts(charge).any(|(id, amount)| {
+            let count_units = |account: &Account| {
+                account.count_spent_units().saturating_add(account.reserved.as_set().get_unit_count())
+            };
+            self.by_id.get(&id).map_or(0, count_units).saturating_add(amount) > self.get_maximum(id.cap) / 2
+        })
+    }
+
     /// Returns whether this executor may reserve free units for `charge`, of a version that expires at `expiry_slot`.
     pub fn may_reserve_charge(&mut self, charge: &Charge, expiry_slot: Slot) -> bool {
         iter_amounts(charge).all(|(id, _)| self.open_account(id).is_some() && self.may_reserve(id, expiry_slot))

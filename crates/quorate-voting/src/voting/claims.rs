@@ -71,6 +71,8 @@ pub struct Claims {
     passed: ExecutorSet,
     is_scarce: bool,
     is_shortage_reported: bool,
+    /// A claim has overlapped while a cap was past its half or contended. Other overlaps come from a backlog or a fault.
+    has_overlapped_near_cap: bool,
 }
 
 impl Claims {
@@ -110,6 +112,8 @@ impl Claims {
             if !is_reserved && !lock.get_accounts().may_reserve_charge(&transaction.charge, expiry_slot) {
                 break;
             }
+            self.has_overlapped_near_cap |=
+                !is_reserved && (self.is_scarce || lock.get_accounts().is_past_half(&transaction.charge));
             (proposal.is_reserved, has_reserved) = (Some(is_reserved), has_reserved || is_reserved);
         }
         has_reserved
@@ -242,7 +246,9 @@ impl Claims {
             return Step::Wait(now_us + context.compute_reply_timeout_us());
         }
         self.pass_turn(context, false);
-        self.report_shortage(context, lock, build);
+        if lock.get_accounts().is_past_half(charge) {
+            self.report_shortage(context, lock, build);
+        }
         Step::Wait(now_us + POLL_INTERVAL_US)
     }
 
@@ -455,8 +461,7 @@ impl Voting {
         if tally.iter_reservations().any(|(check, ..)| tally.find_grant(check).is_some()) {
             return None;
         }
-        let is_short =
-            claims.is_shortage_reported || claims.proposals.iter().any(|known| known.is_reserved == Some(false));
+        let is_short = claims.is_shortage_reported || claims.has_overlapped_near_cap;
         // Without a grant, the ledger has not seen the certified bytes.
         let is_unsent = self.certificate.is_some() && !claims.proposals.is_empty();
         is_short.then_some(RefusalReason::PeriodLimitExceeded).or(is_unsent.then_some(RefusalReason::QuorumTimeout))
