@@ -31,6 +31,24 @@ One step that needs every executor, in a crate of its own, after which no runnin
 - A cap starts from the largest sum, after each intact disk's sum has gained the landings that it had not recorded. The design's plain maximum
   undercounts after a kill under load, because no executor has counted the last landings.
 
+## Measured
+
+One run with 10 million outcomes, five executors on one quiet 32-core machine, and the emulator's delays between them:
+
+| Phase | Seconds |
+| --- | --- |
+| Read and sort the own store | 5.9 |
+| Wait out the expiries | 2.8 |
+| Send all copies to the coordinator, unite and sort them | 39.5 |
+| Send the result to all, and write the new stores | 29.7 |
+| Read them back for the digest, and commit | 7.2 |
+
+The coordinator's peak memory was 701 MiB. Its one thread decodes 50 million copies and then encrypts four streams, which is the next thing to
+split. The step runs once, so that was left.
+
+`run_upgrade_audit.py --crash` passed once with each of the four released binaries: 3,900 to 4,500 ids, a kill of all executors under load, and six
+kills of random executors during the migration. One run on a validator migrated 0.4.0 with ten intents in flight. No test in CI covers Solana.
+
 ## Wrong guesses
 
 - The first plan dated an unrecorded landing by its block. An export of the old release may already have covered that time without it,

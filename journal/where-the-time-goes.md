@@ -79,3 +79,31 @@ ingress's batch the unit to build on. The testbed comes second, because it takes
 
 The samples leave out rejected intents, and only 9 to 16 were taken per run of `surge.toml`, because explanations are slow under overload.
 So the phases come from the steady runs.
+
+## After epochs, exact caps and the state transfer (db5cd92e)
+
+Three runs each, on another machine of the same kind, whose host took up to 4.9 vCPUs. [The cost against 0.4.0](cost-of-the-new-rules.md) has the
+alternating runs. The limit is unchanged.
+
+| Workload | Missed | Landed per second under the top load | Against the limit |
+| --- | --- | --- | --- |
+| `surge.toml`, with its caps | 81, 85 and 91% | At most 37,000 | 7 times below, or more |
+| 100,000/s with caps | 78, 82 and 82% | 18,000 to 22,000 | 13 to 15 times below |
+| 100,000/s without caps | 21, 25 and 29% | 71,000 to 79,000 | 3.5 to 3.9 times below |
+
+Milliseconds from a New York trigger at 100,000/s, in the median run: 56 samples without caps, and 14 with them.
+
+| Phase | Without caps: first / half / last | Slowest 1%, at half | With caps: first / half / last | Slowest 1%, at half |
+| --- | --- | --- | --- | --- |
+| The request has arrived | 1.2 / 42.1 / 77.5 | 69 | 6.4 / 50.8 / 93.2 | 77 |
+| The vote is signed and synced | 45.7 / 74.8 / 86.7 | 125 | 103 / 155 / 191 | 221 |
+| The transaction is sent | 99 | 156 | 179 | 247 |
+| The bot has its answer | 180 | 251 | 271 | 378 |
+
+| The 4 workers of us-east-1, % of one CPU | Computing | In the kernel | Waiting for a CPU | Waiting for the disk | Asleep |
+| --- | --- | --- | --- | --- | --- |
+| Without caps | 346 | 22 | 4 | 0 | 28 |
+| With caps | 175 | 13 | 14 | 0 | 198 |
+
+Without caps the picture is that of 0.4.0: the workers are busy. **With caps they sleep for half of the time while votes wait 100 ms**, so
+the first thing to change is how they coordinate, and not how much they compute. It is a collapse and not a ceiling: 40,000/s with caps misses nothing.

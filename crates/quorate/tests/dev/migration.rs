@@ -91,10 +91,7 @@ impl ReleasedCluster {
 }
 
 fn export_rows(cluster: &DevCluster, arguments: &str) -> Vec<Value> {
-    let output = create_command(&cluster.data_dir, arguments).output().unwrap();
-    let (rows, message) = (String::from_utf8(output.stdout).unwrap(), String::from_utf8_lossy(&output.stderr));
-    assert!(output.status.success() || message.contains("knows the token of 3 landings"), "message={message}");
-    rows.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    cluster.run_command(arguments).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
 fn check_migration(version: &str) {
