@@ -41,6 +41,10 @@ impl History {
         for outcome in intact.into_iter().filter(|outcome| outcome.slot < checkpoint_slot && !outcome.is_provisional) {
             let row = Outcome { voters: ExecutorSet::EMPTY, ..outcome };
             let intent = self.get_intent_mut(row.key);
+            // An export reports a period that the retention has reached.
+            if row.slot < retention_watermark && intent.calls.iter().any(|call| call.request.flags.is_slot_bound) {
+                continue;
+            }
             intent.stored_tokens.extend(row.get_signature().and(row.details.token));
             let rows = &mut intent.exported_rows;
             if rows.iter().all(|(_, other)| *other != row) {

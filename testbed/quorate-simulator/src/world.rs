@@ -333,7 +333,7 @@ impl World {
         let can_expire = self.environment.settings.retention_slots.is_some()
             && self.get_history().intents[&outcome.key].calls[0].request.flags.is_slot_bound;
         let min_copy_count = if can_expire { self.environment.history.quorum_size } else { 1 };
-        let has_copy = |&index: &ExecutorIndex| self.access_disk(index, |disk| disk.store.has_synced_copy(outcome.key));
+        let has_copy = |&index: &ExecutorIndex| self.access_disk(index, |disk| disk.store.has_synced_copy(outcome));
         others.iter().filter(has_copy).count() >= min_copy_count
     }
 
