@@ -8,6 +8,7 @@ mod cap_claims;
 mod cap_faults;
 mod chain;
 mod checkers;
+mod checkpoints;
 mod clocks;
 mod cold_starts;
 mod collisions;

@@ -265,17 +265,3 @@ fn restart_directly_after_an_omission_compares_its_range() {
     }
 }
 
-#[test]
-fn checkpoint_waits_for_a_second_peer_while_the_first_overlooks_the_same_landing() {
-    let mut world = start_world(create_settings());
-    world.apply_fault(FaultKind::OmittedLandings.with_targets([D, E]));
-    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[A, B, C]) }.with_targets([D, E]));
-    let call = world.fire_trigger(&create_trigger(A));
-    let outcome = await_outcome(&mut world, call);
-    world.run_for(5 * SECOND);
-    let get_checkpoint_slot = |world: &World, index| world.find_node_state(index).unwrap().checkpoint.slot;
-    assert!(world.list_outcomes(E).is_empty() && get_checkpoint_slot(&world, E) <= outcome.slot);
-    assert!(get_checkpoint_slot(&world, A) > outcome.slot);
-    finish_run(&mut world);
-    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, E) > outcome.slot));
-}

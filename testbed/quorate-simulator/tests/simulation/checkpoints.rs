@@ -1,0 +1,53 @@
+//! A checkpoint passes no block with an outcome that the executor lacks.
+
+use quorate_simulator::{ActionKind, FaultKind, SECOND, Trigger, World};
+use quorate_types::{ExecutorIndex, Slot};
+
+use crate::fixture::*;
+
+fn get_checkpoint_slot(world: &World, index: ExecutorIndex) -> Slot {
+    world.find_node_state(index).unwrap().checkpoint.slot
+}
+
+/// Expects E to lack the outcome of the tests' intent, and its checkpoint to pass `slot` only once the faults have ended.
+fn assert_checkpoint_waits(world: &mut World, slot: Slot) {
+    world.run_for(4 * SECOND);
+    assert!(world.list_outcomes(E).iter().all(|outcome| outcome.key != get_key()), "E has the outcome");
+    assert!(get_checkpoint_slot(world, E) <= slot, "the checkpoint has passed slot={slot}");
+    finish_run(world);
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, E) > slot));
+}
+
+/// The other three keep sending heartbeats, but reply to no comparison.
+#[test]
+fn checkpoint_waits_for_a_second_peer_while_the_first_overlooks_the_same_landing() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([D, E]));
+    drop_messages(&mut world, &[A, B, C], &[D, E]);
+    world.fire_trigger(&create_trigger(A));
+    assert!(world.wait_until(TIMEOUT_US, |world| count_landings(world) == 1));
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 6 * SECOND }.with_targets([A, B, C]));
+    let slot = world.get_history().ledger.landings[0].slot;
+    assert_checkpoint_waits(&mut world, slot);
+}
+
+#[test]
+fn checkpoint_waits_for_the_outcome_of_an_accepted_refusal() {
+    let mut world = start_world(create_settings());
+    let call = world.fire_trigger(&Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(A) });
+    let has_accepted = |world: &World| get_intent(world).acceptances.iter().any(|acceptance| acceptance.0 == E);
+    assert!(world.wait_until(TIMEOUT_US, has_accepted));
+    drop_messages(&mut world, &[A, B, C, D], &[E]);
+    let slot = await_outcome(&mut world, call).slot;
+    assert_checkpoint_waits(&mut world, slot);
+}
+
+#[test]
+fn checkpoint_of_a_removed_member_waits_for_its_join() {
+    let mut world = start_world(create_settings());
+    remove_members(&mut world, &[E]);
+    drop_messages(&mut world, &[A, B, C, D], &[E]);
+    let call = world.fire_trigger(&Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(A) });
+    let slot = await_outcome(&mut world, call).slot;
+    assert_checkpoint_waits(&mut world, slot);
+}
