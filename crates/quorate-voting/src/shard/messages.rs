@@ -132,8 +132,12 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             }
             // An outcome that the store has dropped would appear in its stream a second time.
             // The watermark may come from a peer, and this store then still has the outcome and acknowledges it.
+            // An ingress that knows an old landing only from its block cannot tell that the id is slot-bound.
             Message::Outcome { outcome, is_synced, is_ingress }
-                if !outcome.is_retained(self.shared.coverage.retention_watermark) =>
+                if !outcome.is_retained(self.shared.coverage.retention_watermark)
+                    || is_ingress
+                        && outcome.is_provisional
+                        && outcome.slot < self.shared.coverage.retention_watermark =>
             {
                 if is_ingress {
                     self.load_intent(outcome.key);

@@ -1,7 +1,7 @@
 //! A checkpoint passes no block with an outcome that the executor lacks.
 
-use quorate_simulator::{ActionKind, FaultKind, SECOND, Trigger, World};
-use quorate_types::{ExecutorIndex, Slot};
+use quorate_simulator::{ActionKind, FaultKind, Pin, SECOND, Settings, Trigger, World};
+use quorate_types::{ExecutorIndex, RequestFlags, Slot};
 
 use crate::fixture::*;
 
@@ -48,6 +48,40 @@ fn checkpoint_of_a_removed_member_waits_for_its_join() {
     remove_members(&mut world, &[E]);
     drop_messages(&mut world, &[A, B, C, D], &[E]);
     let call = world.fire_trigger(&Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(A) });
+    let slot = await_outcome(&mut world, call).slot;
+    assert_checkpoint_waits(&mut world, slot);
+}
+
+#[test]
+#[should_panic(expected = "the landing stays provisional")]
+fn known_issue_landing_whose_voters_restart_stays_provisional_while_an_executor_is_down() {
+    let mut world = start_world(create_settings());
+    kill_executors(&mut world, &[E]);
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    world.fire_trigger(&create_trigger(A));
+    assert!(world.wait_until(TIMEOUT_US, |world| count_landings(world) == 1));
+    let outage = kill_executors(&mut world, &[A, B, C, D]);
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_active_executors().len() == 4
+        && !world.list_outcomes(A).is_empty()));
+    assert!(
+        world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(A)[0].is_provisional),
+        "the landing stays provisional"
+    );
+}
+
+/// Only E has a retention, so that it alone has passed the pin.
+#[test]
+#[should_panic(expected = "the checkpoint has passed")]
+fn known_issue_member_that_abstains_from_a_refusal_can_miss_it() {
+    let settings =
+        Settings { retention_slots: Some(20), archiving_executors: to_set(&[A, B, C, D]), ..create_settings() };
+    let mut world = start_world(settings);
+    world.run_for(20 * SECOND);
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let call = world.fire_trigger(&Trigger { flags, settles: true, pin: Pin::Default(-40), ..create_trigger(A) });
+    assert!(world.wait_until(TIMEOUT_US, |world| !get_intent(world).acceptances.is_empty()));
+    drop_messages(&mut world, &[A, B, C, D], &[E]);
     let slot = await_outcome(&mut world, call).slot;
     assert_checkpoint_waits(&mut world, slot);
 }

@@ -264,4 +264,3 @@ fn restart_directly_after_an_omission_compares_its_range() {
         await_stored_landing(&mut world, E);
     }
 }
-

@@ -179,8 +179,16 @@ fn executor_that_was_isolated_past_the_retention_keeps_no_expired_landing() {
     }
     world.run_for(2 * retention_slots * slot_us + 5 * SECOND);
     assert_eq!([A, E].map(|index| world.list_outcomes(index).len()), [1, 2]);
+    // E sends its peers the landings for which clients wait.
+    let calls = [(0, true), (1, false)].map(|(intent_number, is_slot_bound)| {
+        let flags = RequestFlags { is_slot_bound, is_dry_run: false };
+        world.fire_trigger(&Trigger { intent_number, flags, is_query: true, ..create_trigger(E) })
+    });
+    world.run_for(100 * MS);
     world.undo_fault(partition);
     assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E) == world.list_outcomes(A)));
+    assert!(await_outcome(&mut world, calls[1]).get_signature().is_some());
+    assert_eq!(world.list_outcomes(A).len(), 1);
     assert!(world.get_history().intents.values().all(|intent| intent.foreign_at.is_empty()));
     finish_run(&mut world);
 }
