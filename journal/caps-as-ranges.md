@@ -93,6 +93,11 @@ claims and once for settlements, and consecutive claims merge into one range.
 - With caps, 20,000 of 100,000 offered intents per second land, against 71,000 to 79,000 without, while four workers use 180% of a core. We have not
   profiled it. The suspect is the accounts' one lock: a shard holds it for a whole pass over its claims, and the router for each report. Refusals and
   second claims fragment the sets, and then each peer sends 96 ranges every 2 ms.
+- An executor that passes its check by reports takes the peers' open reservations as spent. If a quorum does, nobody drops them: up to half of a small
+  cap in the simulator. They should stay reserved until the peer has settled them.
+- If no certificate survives and two tokens have sent equal bytes, the outcome can name the token that was not certified. Its export can then exceed
+  its cap. A log should name the request that its executor voted for.
+- An executor that lacks a new cap sends without a grant. It should need one once a vote of its certificate has come with a reservation.
 - An account is named by its period's start, and a change of `period_s` is fixed at the signing, by the operator's clock. A longer period that arrives
   late therefore starts among the discarded accounts. Discarding by the period's end would solve it.
 - Three lost disks at once are beyond the fault model. They lose the units of about the last second, before the other two adopt them.

@@ -259,6 +259,7 @@ fn provisional_charge_is_not_summed() {
 }
 
 #[test]
+#[should_panic(expected = "the present period admits nothing")]
 fn known_issue_period_that_starts_among_the_discarded_ones_admits_nothing() {
     let executor = Executor::start(0, 10, 0..5);
     let create_period_landing =
@@ -267,5 +268,20 @@ fn known_issue_period_that_starts_among_the_discarded_ones_admits_nothing() {
     assert!(!executor.meter.lock_accounts().has_unchecked_cap(), "the verified block precedes the discarded periods");
     executor.meter.lock_accounts().set_verified_block(16, 200);
     assert!(executor.meter.lock_accounts().has_unchecked_cap());
-    assert!(executor.try_reserve(0..1, EXPIRY_SLOT).is_none());
+    assert!(executor.try_reserve(0..1, EXPIRY_SLOT).is_some(), "the present period admits nothing");
+}
+
+#[test]
+#[should_panic(expected = "the released units stay blocked")]
+fn known_issue_reservation_that_a_starting_quorum_copies_from_reports_is_never_released() {
+    let mut executors = start_cluster(10);
+    let mut reservations = executors[4].try_reserve(0..3, EXPIRY_SLOT).unwrap();
+    (0..3).for_each(|index| executors[index] = Executor::start(index, 10, 0..3));
+    exchange_reports(&mut executors, &[0, 1, 2, 3, 4]);
+    let mut settlements = Settlements::default();
+    reservations.release_versions(&mut settlements, |_| true);
+    settlements.apply_changes(&executors[4].meter);
+    executors.iter().for_each(|executor| executor.verify_blocks(EXPIRY_SLOT, &[]));
+    (0..3).for_each(|_| exchange_reports(&mut executors, &[0, 1, 2, 3, 4]));
+    assert_eq!(executors[0].count_blocked_units().unwrap(), 0, "the released units stay blocked");
 }
