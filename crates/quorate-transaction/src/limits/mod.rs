@@ -88,7 +88,8 @@ impl PolicyTable {
         }
         let period = self.period_caps.schedule.find_period(times_ms.start() / 1000);
         charge.period_start_s = period.start;
-        period.contains(&(times_ms.end() / 1000))
+        // A changed period also has the blocks before its start, which the operator's clock has set.
+        times_ms.end() / 1000 < period.end
     }
 
     pub fn get_policy(&self, token: Option<TokenId>) -> &Policy {

@@ -146,7 +146,10 @@ async fn outcome_that_awaited_finality_through_restarts_knows_its_token_its_acti
             assert_eq!([&answer["status"], &answer["conflict"]], [&json!("submitted"), &json!(expected)], "{answer}");
         }
     }
-    let row = &cluster.get(0, "/v1/outcomes").await.1["outcomes"][0];
+    // Every voter has restarted, so the stored landing is provisional until all executors have compared their logs.
+    let get_row = async || cluster.get(0, "/v1/outcomes").await.1["outcomes"][0].clone();
+    wait_until(async || get_row().await["is_provisional"] == false).await;
+    let row = get_row().await;
     assert_eq!(row["token"], token_name, "{row}");
     assert_eq!(submit_transfer(&cluster, 0, "beyond", 401).await, "period_limit_exceeded");
 }
