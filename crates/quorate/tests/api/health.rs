@@ -251,19 +251,16 @@ async fn foreign_transactions_during_a_downtime_raise_alarms() {
 }
 
 #[tokio::test]
-async fn theft_raises_an_alarm_although_its_only_readers_crash_before_they_store_their_suspicion() {
+async fn theft_raises_an_alarm_although_its_only_readers_crash_before_the_audit() {
     let cluster = TestCluster::start().await;
     let absent = apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS[1..]);
     let key = IntentKey([1; 16]);
     send_transfer(&cluster, None, encode_intent_address(key).to_bytes()).await;
-    let paths = [0, 1].map(|index| cluster.cluster.get_executor_config(index).data_dir.join("pending-landings"));
-    wait_until(async || paths.iter().all(|path| fs::read(path).unwrap().windows(16).any(|bytes| bytes == key.0))).await;
     let slot = cluster.call_ledger("getSlot", json!([])).await.as_u64();
     for executor in [0, 1] {
         wait_until(async || cluster.get(executor, "/v1/status").await.1["followed_slot"].as_u64() > slot).await;
     }
     let readers = apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS[..1]);
-    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     // The third executor copies the outcome from the readers before it scans the block.
     apply_fault(&cluster, FaultKind::Kill, &["eu-central-2", "ap-northeast-1"]);
     [readers, absent].into_iter().for_each(|fault| cluster.cluster.undo_fault(fault).unwrap());
