@@ -247,7 +247,9 @@ fn outcome_store_of_another_history_beside_the_log_is_refilled() {
         let record = std::fs::read(&segment_path).ok()?.get(SEGMENT_HEADER_BYTES..)?.get(..16)?.to_vec();
         let hash = quorate_storage::compute_index_hash(quorate_types::IntentKey(record.try_into().ok()?));
         let log = std::fs::read(executor.data_dir.join("log/000000000001.segment")).ok()?;
-        log.windows(8).any(|bytes| bytes == hash.to_le_bytes()).then_some(())
+        let mut encoded_hash = Vec::new();
+        quorate_wire::encode_value(&hash, &mut encoded_hash);
+        log.windows(encoded_hash.len()).any(|bytes| bytes == encoded_hash).then_some(())
     });
     cluster.run_command("fault kill west");
     let mut bytes = std::fs::read(&segment_path).unwrap();
