@@ -93,7 +93,9 @@ def test_tipped_intent_keeps_its_id_while_its_only_endpoint_is_down(
         # A probe finds the outage, or else the copies of this intent.
         cluster.call_api(0, "/v1/intents?wait_ms=0", create_tipped_request(cluster, 1500))
         wait_until("status names the endpoint", lambda: "its tip" in str(cluster.get_status(0)["ledger"]["errors"]))
-        for request in (create_tipped_request(cluster, 1500), {"intent_id": uuid.uuid4().hex, "action": action}):
+        # A strategy waits half of its window for a default pin, and then gets `stale_feed`.
+        strategy_request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
+        for request in (create_tipped_request(cluster, 1500), strategy_request):
             status, answer = cluster.call_api(0, "/v1/intents", request)
             assert (status, answer.get("error", {}).get("code")) == (503, "ledger_unavailable"), answer
     finally:

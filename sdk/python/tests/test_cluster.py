@@ -403,6 +403,8 @@ async def test_tls_verifies_the_executor(options: ClientOptions, cluster: Cluste
                 await ExecutorClient(replace(tls_options, ca_pem=other_ca_pem), endpoint.name).get_status()
         finally:
             process.kill()
+            process.wait()
+            await run_command(cluster, "heal")
 
 
 async def test_outcome_keeps_the_label_and_the_pin_obeys_its_minimum(client: Client, options: ClientOptions) -> None:
