@@ -97,7 +97,8 @@ claims and once for settlements, and consecutive claims merge into one range.
   cap in the simulator. They should stay reserved until the peer has settled them.
 - If no certificate survives and two tokens have sent equal bytes, the outcome can name the token that was not certified. Its export can then exceed
   its cap. A log should name the request that its executor voted for.
-- Seed 4001482 ends with an exact sum of 8 for a token whose landings total 12. It is not diagnosed; the wrong token above would explain it.
+- Seeds 4001482 and 8200240 end with a sum below the ledger's (8 of 12, and 4 of 6), while the units stay blocked. Both have a short retention, which may
+  hide a landing from the sum. They are not diagnosed. A low sum also weakens the coverage check.
 - No simulation test, and none of 650 seeds, detects a coverage check that accepts one unit too few, so that rule has no mutation.
 - An executor that lacks a new cap sends without a grant. It should need one once a vote of its certificate has come with a reservation.
 - An account is named by its period's start, and a change of `period_s` is fixed at the signing, by the operator's clock. A longer period that arrives
