@@ -252,18 +252,23 @@ fn check_silent_minority(history: &History, _: IntentKey, intent: &IntentHistory
 }
 
 /// Returns when each executor confirmed the stop that must hold at `time_us`. A lost disk excuses an executor only from
-/// a stop that has no majority.
+/// a stop that has no majority, or that a resume at any executor has revoked.
 fn find_stop_times_us(history: &History, time_us: u64) -> [Option<u64>; MAX_EXECUTOR_COUNT] {
-    let (mut times_us, mut lost) = ([None; MAX_EXECUTOR_COUNT], ExecutorSet::EMPTY);
+    let (mut times_us, mut lost, mut resumed_us) = ([None; MAX_EXECUTOR_COUNT], ExecutorSet::EMPTY, None);
     for &(event_us, executor, event) in history.stop_events.iter().take_while(|event| event.0 <= time_us) {
         match event {
             StopEvent::Confirmed => _ = times_us[executor].get_or_insert(event_us),
             StopEvent::Final { .. } => {}
-            StopEvent::Resumed => times_us[executor] = None,
+            StopEvent::Resumed => (times_us[executor], resumed_us) = (None, Some(event_us)),
             StopEvent::DiskLost => lost.insert(executor),
         }
-        if times_us.iter().flatten().count() < history.quorum_size {
-            std::mem::take(&mut lost).iter().for_each(|executor| times_us[executor] = None);
+        let has_majority = times_us.iter().flatten().count() >= history.quorum_size;
+        for executor in lost
+            .filter(|executor| !has_majority || times_us[executor].is_some_and(|time_us| Some(time_us) < resumed_us))
+            .iter()
+        {
+            times_us[executor] = None;
+            lost.remove(executor);
         }
     }
     times_us
