@@ -29,6 +29,10 @@ One run with a cold cache, apart from the validator, while other jobs kept the l
 | The 4 shards of `solana` | 63, 128, 156 and 286 |
 | The 2 shards of `simulator` | 116 and 236 |
 
+With a warm cache, a fresh clone, the new design's tests and a load average of 30 to 110, `.ci/run` took 669 s: 77 s to build, 107 s for the
+linters beside it, and 590 s for the suites. That run failed in six jobs. Three of its Python tests waited for their timeouts, and the other jobs had ended after 556 s.
+No run was made on an idle machine or on two cores.
+
 ## What failed
 
 - **Every suite in a network namespace.** The Python and TypeScript suites install their own package into a clean environment, which
@@ -45,3 +49,4 @@ One run with a cold cache, apart from the validator, while other jobs kept the l
 Each of `cores / 4` workers has a copy of the source and of one built target directory. The profile `mutation` is incremental, so a
 patch recompiles little. Seeds run in batches of 200 instead of 1,000, and a patch builds only the executable that it needs.
 The old script also listed the guarantees that count, so a new checker went unnoticed; the new one lists the three that do not.
+Four patches on two workers took 22 to 188 s each, at `nice -n 15` and a load average of about 60. A run of all patches was not timed.
