@@ -16,9 +16,11 @@ The 15 rows of 0.4.0 each have an acceptance test on real processes, except that
 | A landing without a surviving certificate can get another bot's token | Seed 7102780 | See `tokens-and-signatures.md`. |
 | Three clocks, two of them under 2 s behind, send late; so does an uncounted pause | Expected failures | The design accepts the 2 s. |
 | A bot on plain HTTP without `min_solana_slot` can get a stale default pin after two faults | From reading | |
+| Under a retention, a false theft alarm if every voter overlooks the landing or loses its disk | Simulator, which excuses it | |
 | A side without the ledger answers "unknown" after a clone took over; the memo rule misses custom strategies | Documented | |
 
-SEEDS
+**10,000 fresh seeds do not pass.** In three runs of 2,500 to 4,500 seeds on nearly this code, two or three failed each time, nearly all on the cap's sum; 8204497 is a further one.
+The authors saw the new mutations caught one by one, mostly in builds with a switch. `scripts/check-mutations` has not run whole, and `guessed-token` and `request-forgotten` are unconfirmed.
 
 ## Checks that were weakened
 
@@ -61,7 +63,8 @@ Overloads with caps refused 1 to 231 intents per run as `period_limit_exceeded` 
 - CI has not passed three times in a row. It was never run on 2 cores, or cold together with the validator's build.
 - `scripts/check-long` was never run whole, nor `models/check-models`, of which two counterexample cases need over 40 s. The cluster document has no model.
 - Most new cluster tests ran three to five times under load instead of ten. The test of 0.4.0's migration once got unequal exports with the old export code, and was not traced.
-- The scripts of the bug reports were not run as a whole. The new certificate was compared with agave's, but not tried against Frankendancer.
+- `many-bots.toml` and `empty-disk.toml` were never run, and no generated action spends against `has_caps`' transfer cap.
+- The scripts of the bug reports were not run as a whole; ten of those for Solana and the SDKs pass. The new certificate was compared with agave's, but not tried against Frankendancer.
 - No test in CI migrates a Solana cluster. The migration's connections do not resolve DNS names, and it drops `pending-landings`.
 
 ## Not started
