@@ -8,7 +8,7 @@ The 15 rows of 0.4.0 each have an acceptance test on real processes, except that
 
 | What | Evidence | Next step |
 | --- | --- | --- |
-| A first cap is exceeded while two executors lack its document | 1,400 of 1,000, with a forked document | Require a grant once any vote of the certificate has a reservation. |
+| A first cap is exceeded while two executors lack its document | Up to 1,800 of 1,000, with a forked document | Require a grant once any vote of the certificate has a reservation. |
 | `recover --force` forgets a period's charges | 1,580 of 1,000 | Treat the period as spent, or wait for the next. |
 | `apply` dates a change of `period_s` by the operator's clock | From reading. A document that arrives a minute late gives 503 for the period. | Date it by a block, at the executors. |
 | `spent` is below the ledger's sum, which weakens the coverage check | Seeds 4001482 and 8200240 with a short retention; 401950 | Not diagnosed. |
@@ -32,6 +32,7 @@ Each needs a fix in the system, or a review by someone who did not write it.
 - A burst must fill 6 of a cap of 9 instead of 8. The simulator's cold start may take 8 s, while the docs say 7.
 - An executor outside the in-sync set gets a refusal within 20 s instead of 2.
 - The Solana test of three executors that start from each other no longer runs under Tower, whose block times are 60 s ahead.
+- The position of an interrupted copy is no longer kept or tested, and the exact usage of a cap may take 20 s. Of 217 removed tests, an independent tester (a model) read about ten.
 - Three mutations were deleted because no check detected them: two of refusals, and the coverage check's off-by-one. None covers the check that a record was paid by the record payer.
 
 ## Availability
@@ -74,3 +75,9 @@ Overloads with caps refused 1 to 231 intents per run as `period_limit_exceeded` 
 - Groups and the handover.
 - On Solana: Yellowstone streams, version 1 transactions (`get_transaction_version` has no caller yet), `lifetime_slots` and the price ladder, and an outcome subscription that survives its executor.
 - The docs: a short README, the journal's index, the small desk's deployment, figures of 0.5.0, and a changelog without bugs that no release had.
+
+## Independent checks
+
+Two independent testers (models) checked about 159,000 intents in recorded histories, with three, five and seven executors, on both ledgers, and through migrations from every
+release. The last two histories, of 7,828 intents, ran on aacb7728, after which only documents changed. None had a double landing or a refused id that landed. Their open finds are above.
+They did not try Tower, separate machines, rolling upgrades or high rates.
