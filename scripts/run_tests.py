@@ -20,6 +20,8 @@ from job_runner import CORE_COUNT, REPOSITORY, TARGET_DIRECTORY, Job, run_jobs
 
 # The cores that one cluster of real processes gets, here and in .config/nextest.toml.
 CLUSTER_CORE_COUNT = 4
+# The cores that a job reserves. The slack keeps its deadlines on a host that withholds a third of the CPU time.
+JOB_CORE_COUNT, VALIDATOR_JOB_CORE_COUNT = 6, 8
 CLUSTER_TESTS = "package(=quorate) & kind(test)"
 # It builds a second binary.
 UPGRADE_TESTS = "binary(=operations) & test(/^upgrades::/)"
@@ -55,6 +57,7 @@ class Suite:
     max_shard_count: int = 1
     # It installs a package, so it runs outside a network namespace.
     needs_registry: bool = False
+    core_count: int = JOB_CORE_COUNT
 
     def get_command(self, can_isolate: bool) -> str:
         return f"scripts/run-isolated {self.command}" if can_isolate and not self.needs_registry else self.command
@@ -66,7 +69,7 @@ class Suite:
             Job(
                 self.name if count == 1 else f"{self.name}-{index}",
                 f"{command} {self.shard_arguments.format(index=index, count=count, cores=cores)}",
-                CLUSTER_CORE_COUNT,
+                self.core_count,
             )
             for index in range(1, count + 1)
         ]
@@ -74,7 +77,14 @@ class Suite:
 
 # The longest jobs start first.
 SUITES = [
-    Suite("solana", "scripts/test-solana -p no:cacheprovider", [BUILD, PACKAGES, VALIDATOR], PYTEST_SHARD, 4),
+    Suite(
+        "solana",
+        "scripts/test-solana -p no:cacheprovider",
+        [BUILD, PACKAGES, VALIDATOR],
+        PYTEST_SHARD,
+        4,
+        core_count=VALIDATOR_JOB_CORE_COUNT,
+    ),
     Suite("upgrade", f"env CARGO_BUILD_JOBS={min(8, CORE_COUNT)} {NEXTEST} -E '{UPGRADE_TESTS}'", [BUILD]),
     Suite("audit", ".venv/bin/python tests/audit/run_audit.py", [BUILD, PACKAGES]),
     Suite(

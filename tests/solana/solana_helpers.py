@@ -34,6 +34,7 @@ CONFIRMED = {"commitment": "confirmed"}
 TRANSIENT_REASONS = {"ledger_timeout", "pin_unavailable", "quorum_timeout", "stale_pin"}
 # Of the intents that a cluster should land, it may refuse this many, and this share in addition.
 MAX_REFUSAL_COUNT, MAX_REFUSAL_RATIO = 2, 0.05
+NO_QUORUM_RETRY_DELAY_S = 0.2
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -238,11 +239,24 @@ class Cluster:
         """Returns the first answer that is not a transient refusal. Two of those in a row are the most."""
         for _ in range(MAX_REFUSAL_COUNT + 1):
             request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action, **fields}
+            triggered_at_ms = int(time.time() * 1000)
             status, answer = self.call_api(index, f"/v1/intents?{query}", request)
+            # As the API asks, an unstarted request is sent again. It counts as a transient refusal, once.
+            if is_without_quorum(answer):
+                self.count_answer("quorum_timeout")
+            while is_without_quorum(answer):
+                time.sleep(NO_QUORUM_RETRY_DELAY_S)
+                request.setdefault("triggered_at_ms", triggered_at_ms)
+                status, answer = self.call_api(index, f"/v1/intents?{query}", request)
             assert status in (200, 202), f"status={status}, answer={answer}"
             if not self.count_answer(answer.get("reason")):
                 return dict(answer)
         raise AssertionError(f"every attempt was refused: answer={answer}")
+
+
+def is_without_quorum(answer: Json) -> bool:
+    """An executor gives this error only while over 1.5 s of the request's window is left."""
+    return bool(answer.get("error", {}).get("code") == "no_quorum")
 
 
 @contextlib.contextmanager
