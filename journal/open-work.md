@@ -62,7 +62,7 @@ Overloads with caps refused 1 to 231 intents per run as `period_limit_exceeded` 
 
 - The layers and their test exist. `Node` still has shared fields, the renames of `progress` and `copy` are not done, and fixed retry intervals are still constants.
 - With eight jobs at once on a host that withheld 40% of the CPU time, three Solana tests failed: two on `no_quorum`, which their client now resends, and
-  `test_swaps_land_while_nodes_misbehave[mainnet]`, which is unchanged and has failed twice under load. Jobs now reserve six or eight cores. Starvation is the inferred cause.
+  `test_swaps_land_while_nodes_misbehave[mainnet]`, which is unchanged and has failed twice under load. Jobs now reserve 8 or 16 cores, so the 669 s of `ci-time.md` must be measured again. Starvation is the inferred cause.
 - CI has not passed three times in a row. It was never run on 2 cores, or cold together with the validator's build.
 - `scripts/check-long` was never run whole, nor `models/check-models`, of which two counterexample cases need over 40 s. The cluster document has no model.
 - Most new cluster tests ran three to five times under load instead of ten. The test of 0.4.0's migration once got unequal exports with the old export code, and was not traced.

@@ -20,8 +20,8 @@ from job_runner import CORE_COUNT, REPOSITORY, TARGET_DIRECTORY, Job, run_jobs
 
 # The cores that one cluster of real processes gets, here and in .config/nextest.toml.
 CLUSTER_CORE_COUNT = 4
-# The cores that a job reserves. The slack keeps its deadlines on a host that withholds a third of the CPU time.
-JOB_CORE_COUNT, VALIDATOR_JOB_CORE_COUNT = 6, 8
+# The cores that a job reserves. The slack keeps its deadlines on a host that withholds half of the CPU time.
+JOB_CORE_COUNT, VALIDATOR_JOB_CORE_COUNT = 8, 16
 CLUSTER_TESTS = "package(=quorate) & kind(test)"
 # It builds a second binary.
 UPGRADE_TESTS = "binary(=operations) & test(/^upgrades::/)"

@@ -351,6 +351,13 @@ fn assert_ledger_is_rejected(data_dir: &Path, expected: &str) {
 fn executors_reject_a_replaced_ledger_and_resume_with_their_own() {
     let directory = create_directory();
     let mut cluster = DevCluster::create(directory.path());
+    // A new ledger advances while the executors start, and must still be behind this landing when they check it.
+    let read_slot = || {
+        let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getSlot"}).to_string();
+        send_http_request(&cluster.get_description().ledger.rpc_url, "", "POST /", &call)?.1["result"].as_u64()
+    };
+    let min_slot = read_slot().unwrap() + 75;
+    wait_until("the ledger has advanced", || read_slot().filter(|&slot| slot >= min_slot));
     let signature = cluster.land_transfer(0, "before");
     let (description, data_dir) = (cluster.get_description(), cluster.data_dir.clone());
     send_signal(cluster.supervisor.id(), libc::SIGTERM);
@@ -359,7 +366,7 @@ fn executors_reject_a_replaced_ledger_and_resume_with_their_own() {
     std::fs::rename(ledger_directory, &original).unwrap();
     assert_ledger_is_rejected(&data_dir, "belongs to the ledger with the genesis hash");
 
-    // Version 0.1.0 stored no identity.
+    // Without the file, only the history identifies the ledger.
     description.executors.iter().for_each(|executor| std::fs::remove_file(executor.data_dir.join("ledger")).unwrap());
     assert_ledger_is_rejected(&data_dir, "but the cluster has followed slot");
     let mut ledger = Command::new(PROGRAM);
