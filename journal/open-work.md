@@ -61,9 +61,11 @@ Overloads with caps refused 1 to 231 intents per run as `period_limit_exceeded` 
 ## Structure and CI
 
 - The layers and their test exist. `Node` still has shared fields, the renames of `progress` and `copy` are not done, and fixed retry intervals are still constants.
-- With eight jobs at once on a host that withheld 40% of the CPU time, three Solana tests failed: two on `no_quorum`, which their client now resends, and
-  `test_swaps_land_while_nodes_misbehave[mainnet]`, which is unchanged and has failed twice under load. Jobs now reserve 8 or 16 cores, so the 669 s of `ci-time.md` must be measured again. Starvation is the inferred cause.
-- CI has not passed three times in a row. It was never run on 2 cores, or cold together with the validator's build.
+- **CI runs two jobs at once instead of eight, so it misses its 15 minutes.** With eight it took 669 s, and 912 s on a host that withheld 40 to 60% of the CPU time. Six tests
+  failed in that run. Three are corrected: two Solana tests did not resend after `no_quorum`, and the test of a replaced ledger raced with the new ledger. Three are unchanged, and
+  starvation is their inferred cause: `test_swaps_land_while_nodes_misbehave[mainnet]`, `one_timeout_discards_every_idle_connection` (10 against a bound of 8), and
+  `cluster_keeps_its_promises_on_a_ledger_that_behaves_like_a_real_chain` (two sends 5 ms late). Make them independent of time, and lower `JOB_CORE_COUNT` to 4.
+- No whole run of CI has been seen to pass on this code, let alone three in a row. It was never run on 2 cores, or cold together with the validator's build.
 - `scripts/check-long` was never run whole, nor `models/check-models`, of which two counterexample cases need over 40 s. The cluster document has no model.
 - Most new cluster tests ran three to five times under load instead of ten. The test of 0.4.0's migration once got unequal exports with the old export code, and was not traced.
 - `many-bots.toml` and `empty-disk.toml` were never run, and no generated action spends against `has_caps`' transfer cap.
@@ -81,5 +83,5 @@ Overloads with caps refused 1 to 231 intents per run as `period_limit_exceeded` 
 ## Independent checks
 
 Two independent testers (models) checked about 159,000 intents in recorded histories, with three, five and seven executors, on both ledgers, and through migrations from every
-release. The last two histories, of 7,828 intents, ran on aacb7728, after which only documents changed. None had a double landing or a refused id that landed. Their open finds are above.
+release. The last two histories, of 7,828 intents, ran on aacb7728, after which only documents and tests changed. None had a double landing or a refused id that landed. Their open finds are above.
 They did not try Tower, separate machines, rolling upgrades or high rates.

@@ -20,8 +20,8 @@ from job_runner import CORE_COUNT, REPOSITORY, TARGET_DIRECTORY, Job, run_jobs
 
 # The cores that one cluster of real processes gets, here and in .config/nextest.toml.
 CLUSTER_CORE_COUNT = 4
-# The cores that a job reserves. The slack keeps its deadlines on a host that withholds half of the CPU time.
-JOB_CORE_COUNT, VALIDATOR_JOB_CORE_COUNT = 8, 16
+# The cores that a job reserves. With four, tests missed their deadlines on a host that withheld half of the CPU time.
+JOB_CORE_COUNT = 16
 CLUSTER_TESTS = "package(=quorate) & kind(test)"
 # It builds a second binary.
 UPGRADE_TESTS = "binary(=operations) & test(/^upgrades::/)"
@@ -57,7 +57,6 @@ class Suite:
     max_shard_count: int = 1
     # It installs a package, so it runs outside a network namespace.
     needs_registry: bool = False
-    core_count: int = JOB_CORE_COUNT
 
     def get_command(self, can_isolate: bool) -> str:
         return f"scripts/run-isolated {self.command}" if can_isolate and not self.needs_registry else self.command
@@ -69,7 +68,7 @@ class Suite:
             Job(
                 self.name if count == 1 else f"{self.name}-{index}",
                 f"{command} {self.shard_arguments.format(index=index, count=count, cores=cores)}",
-                self.core_count,
+                JOB_CORE_COUNT,
             )
             for index in range(1, count + 1)
         ]
@@ -77,14 +76,7 @@ class Suite:
 
 # The longest jobs start first.
 SUITES = [
-    Suite(
-        "solana",
-        "scripts/test-solana -p no:cacheprovider",
-        [BUILD, PACKAGES, VALIDATOR],
-        PYTEST_SHARD,
-        4,
-        core_count=VALIDATOR_JOB_CORE_COUNT,
-    ),
+    Suite("solana", "scripts/test-solana -p no:cacheprovider", [BUILD, PACKAGES, VALIDATOR], PYTEST_SHARD, 4),
     Suite("upgrade", f"env CARGO_BUILD_JOBS={min(8, CORE_COUNT)} {NEXTEST} -E '{UPGRADE_TESTS}'", [BUILD]),
     Suite("audit", ".venv/bin/python tests/audit/run_audit.py", [BUILD, PACKAGES]),
     Suite(
