@@ -6,6 +6,7 @@
 
 mod build_queue;
 mod build_result;
+mod candidate;
 mod compact;
 mod confirmed;
 mod context;
