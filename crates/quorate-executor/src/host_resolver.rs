@@ -11,7 +11,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use quorate_config::{ExecutorConfig, Host, HostAddress};
 
-const RESOLVE_INTERVAL: Duration = Duration::from_secs(1);
+pub const RESOLVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Resolution {
@@ -55,7 +55,7 @@ impl HostResolver {
         self.0.load_full()
     }
 
-    /// Looks up the name of each peer, and then waits for the time of the next lookup.
+    /// Looks up the name of each peer.
     pub fn resolve_peers(&self, config: &ExecutorConfig) {
         let peers = config.executors.iter().filter(|member| member.name != config.name);
         let hosts = peers.flat_map(|member| [&member.peer_address.host, &member.catch_up_address.host]);
@@ -66,7 +66,6 @@ impl HostResolver {
                 scope.spawn(|| self.resolve_name(name, config.listen.peer.is_ipv4()));
             }
         });
-        std::thread::sleep(RESOLVE_INTERVAL);
     }
 
     fn resolve_name(&self, name: &str, is_ipv4: bool) {

@@ -7,7 +7,7 @@ use quorate_transport::{
 use rand::TryRngCore;
 
 use crate::clock::get_monotonic_us;
-use crate::host_resolver::ResolvedHosts;
+use crate::host_resolver::{HostResolver, ResolvedHosts};
 
 fn convert_members(config: &ExecutorConfig, hosts: &ResolvedHosts) -> Vec<PeerSettings> {
     let convert_member = |member: &Member| PeerSettings {
@@ -44,6 +44,13 @@ pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, Pe
     let socket = PeerSocket::bind(config.listen.peer, &executors)?;
     let streams = create_stream_endpoint(config, socket.get_link_loads())?;
     Ok((socket, links, streams))
+}
+
+/// Looks up the peers' names once, for a program that has no resolver thread.
+pub fn resolve_stream_members(config: &ExecutorConfig, endpoint: &StreamEndpoint) {
+    let resolver = HostResolver::default();
+    resolver.resolve_peers(config);
+    endpoint.set_members(convert_members(config, &resolver.get_hosts()));
 }
 
 pub fn create_stream_endpoint(config: &ExecutorConfig, link_loads: SharedLinkLoads) -> anyhow::Result<StreamEndpoint> {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::os::unix::net::UnixStream;
 
 use itertools::Itertools;
-use quorate_types::Slot;
+use quorate_types::{IntentKey, Slot};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,8 @@ pub struct UnitedState {
     pub period_start_s: u64,
     /// What was spent in that period.
     pub sums: BTreeMap<Budget, u64>,
+    /// Each raises an alarm.
+    pub foreign_keys: Vec<IntentKey>,
 }
 
 /// The migration starts over after this error, and ends after any other.

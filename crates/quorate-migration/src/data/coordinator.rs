@@ -53,6 +53,7 @@ impl Coordinator<'_> {
                 .into_iter()
                 .filter(|&(budget, _)| self.budgets.contains(&super::target::convert_budget(budget)))
                 .collect(),
+            foreign_keys: merger.foreign_keys,
         };
         broadcast_message(channels, &state)?;
         send_items(channels, sorter.iter_sorted()?.map_ok(|united| united.outcome))?;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 use itertools::Itertools;
-use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::copy::{Origin, OutcomeCopy};
@@ -26,6 +26,8 @@ pub struct Merger<'a> {
     period_start_ms: u64,
     /// For each executor, its counters of the present period, plus the landings that it had not recorded.
     sums: Vec<BTreeMap<Budget, u64>>,
+    /// The landings that the earlier release had not audited, and for which no disk has a vote.
+    pub foreign_keys: Vec<IntentKey>,
 }
 
 impl<'a> Merger<'a> {
@@ -40,6 +42,7 @@ impl<'a> Merger<'a> {
             end_time_ms,
             period_start_ms: period_start_s * 1000,
             sums: disks.iter().map(list_sums).collect(),
+            foreign_keys: Vec::new(),
         }
     }
 
@@ -53,6 +56,7 @@ impl<'a> Merger<'a> {
     pub fn merge_copies(&mut self, copies: &mut Vec<(OutcomeCopy, ExecutorIndex)>) -> Option<UnitedOutcome> {
         copies.sort_unstable_by_key(|(copy, executor_index)| (copy.origin, *executor_index));
         let is_final = |copy: &OutcomeCopy| copy.origin <= Origin::Block;
+        let has_unfinished_copy = copies.iter().any(|(copy, _)| !is_final(copy));
         if is_final(&copies[0].0) {
             copies.retain(|(copy, _)| is_final(copy));
         } else if copies.iter().any(|(copy, _)| self.may_have_dropped_outcome(copy)) {
@@ -87,6 +91,12 @@ impl<'a> Merger<'a> {
             if block.unwrap_or(outcome).time_ms.is_some_and(|time_ms| time_ms.get() >= self.period_start_ms) {
                 self.add_charge(&outcome, request, holders);
             }
+        }
+        let has_vote = has_unfinished_copy || outcome.pinned_slot.is_some() || outcome.voters != 0;
+        let is_unaudited =
+            holders.is_empty() || self.disks.iter().any(|disk| disk.unaudited_keys.contains(&outcome.key));
+        if matches!(status, Status::Landed { .. }) && is_unaudited && !has_vote {
+            self.foreign_keys.push(outcome.key);
         }
         let slot = match status {
             Status::Landed { slot, .. } => slot,

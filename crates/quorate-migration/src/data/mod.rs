@@ -24,7 +24,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use quorate_config::ExecutorConfig;
-use quorate_executor::create_stream_endpoint;
 use quorate_types::{ExecutorIndex, Slot};
 
 use self::blocks::LedgerReader;
@@ -50,7 +49,7 @@ pub fn migrate_data_directory(config: &ExecutorConfig) -> anyhow::Result<()> {
             cluster_id: config.cluster_id.0,
             own_index: config.get_own_index(),
             names: config.executors.iter().map(|member| member.name.clone()).collect(),
-            peers: &TlsPeers::new(create_stream_endpoint(config, Default::default())?, config.get_own_index())?,
+            peers: &TlsPeers::new(config)?,
             ledger: &LedgerReader::new(config),
             fee_payers: config.fee_payers.iter().map(|entry| entry.address.0).collect(),
             lifetime_slots: config.settings.lifetime_slots,

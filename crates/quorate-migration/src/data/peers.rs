@@ -3,6 +3,8 @@
 use std::io;
 use std::time::Duration;
 
+use quorate_config::ExecutorConfig;
+use quorate_executor::{create_stream_endpoint, resolve_stream_members};
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
 use quorate_types::ExecutorIndex;
 
@@ -18,15 +20,18 @@ pub trait Peers: Sync {
     fn accept_peer(&self) -> (ExecutorIndex, Box<dyn Stream>);
 }
 
-pub struct TlsPeers {
+pub struct TlsPeers<'a> {
+    config: &'a ExecutorConfig,
     endpoint: StreamEndpoint,
     /// The coordinator accepts no connection.
     listener: Option<StreamListener>,
 }
 
-impl TlsPeers {
-    pub fn new(endpoint: StreamEndpoint, own_index: ExecutorIndex) -> anyhow::Result<Self> {
-        Ok(Self { listener: (own_index != COORDINATOR_INDEX).then(|| endpoint.listen()).transpose()?, endpoint })
+impl<'a> TlsPeers<'a> {
+    pub fn new(config: &'a ExecutorConfig) -> anyhow::Result<Self> {
+        let endpoint = create_stream_endpoint(config, Default::default())?;
+        let listener = (config.get_own_index() != COORDINATOR_INDEX).then(|| endpoint.listen()).transpose()?;
+        Ok(Self { config, endpoint, listener })
     }
 }
 
@@ -36,8 +41,9 @@ impl Stream for PeerStream {
     }
 }
 
-impl Peers for TlsPeers {
+impl Peers for TlsPeers<'_> {
     fn connect_peer(&self, peer: ExecutorIndex) -> io::Result<Box<dyn Stream>> {
+        resolve_stream_members(self.config, &self.endpoint);
         Ok(Box::new(self.endpoint.connect(peer, CONNECT_TIMEOUT)?))
     }
 

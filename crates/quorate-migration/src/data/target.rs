@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use quorate_executor::{InitialState, write_initial_state};
+use quorate_executor::{AlarmCause, Alarms, InitialState, write_initial_state};
 use quorate_storage::{AlarmRecord, DataDirectory, OutcomeStore, SKIPPED_BLOCKS_FILE};
 use quorate_types::{
     ActionHash, BlockTime, Budget, Execution, ExecutionError, ExecutorSet, FeePayerId, Outcome, OutcomeDetails,
@@ -57,7 +57,10 @@ fn write_local_state(directory: &DataDirectory, state: &UnitedState, local_state
         let subject = subject.map(u64::to_le_bytes).as_flattened().try_into()?;
         AlarmRecord { count, highest_slot, cause, subject }.write(directory)?;
     }
-    // The migration looks only for landings, so the executor checks its blocks for thefts afterwards.
+    let alarms = Alarms::open(directory.clone())?;
+    state.foreign_keys.iter().for_each(|&key| alarms.raise_for_intent(AlarmCause::NoVotes, key));
+    alarms.sync()?;
+    // The migration looks only for intents, so the executor checks its blocks for other transactions afterwards.
     let first_slot = *state.scanned_slots.start();
     let earlier = local_state.skipped_blocks.iter().map(|range| *range.start()..=(first_slot - 1).min(*range.end()));
     let ranges = earlier.filter(|range| !range.is_empty()).chain([state.scanned_slots.clone()]).collect();

@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
-use quorate_ledger::{Block, LedgerError};
-use quorate_storage::{DataDirectory, OutcomeStore};
-use quorate_types::{IntentKey, Outcome};
+use quorate_ledger::{Block, BlockEntry, LedgerError};
+use quorate_storage::{AlarmRecord, DataDirectory, OutcomeStore};
+use quorate_types::{Address, IntentKey, Outcome, Signature};
 
 use super::blocks::{BlockReader, Blocks};
 use super::channel::Stream;
@@ -20,8 +20,9 @@ use super::*;
 const NAMES: [&str; 5] = ["east-1", "east-2", "east-3", "west-1", "west-2"];
 const RECORD_BYTES: u64 = 136;
 
-/// Its blocks are empty.
 struct ScriptedLedger {
+    /// The content of the first block of a subscription. The others are empty.
+    entries: Vec<BlockEntry>,
     genesis_hash: [u8; 32],
     newest_slot: Slot,
     has_blocks: bool,
@@ -33,7 +34,10 @@ impl BlockReader for ScriptedLedger {
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Blocks, LedgerError> {
-        let create_block = |slot| Ok(Block { time_ms: 2_000_000_000_000 + slot, ..Block::new(slot, Vec::new()) });
+        let mut entries = self.entries.clone();
+        let create_block = move |slot| {
+            Ok(Block { time_ms: 2_000_000_000_000 + slot, ..Block::new(slot, std::mem::take(&mut entries)) })
+        };
         match self.has_blocks {
             true => Ok(Box::new((from_slot..).map(create_block))),
             false => Err(LedgerError::MissingBlock("pruned".to_owned())),
@@ -135,7 +139,8 @@ impl Fixture {
         let root = extract_archive("0.4.0");
         let (disk, _) = read_summary(&root.path().join("cluster/data/east-1"));
         let (genesis_hash, newest_slot) = (disk.genesis_hash.unwrap(), disk.max_expiry_slot);
-        let ledgers = NAMES.map(|_| ScriptedLedger { genesis_hash, newest_slot, has_blocks: true }).into();
+        let ledgers =
+            NAMES.map(|_| ScriptedLedger { entries: Vec::new(), genesis_hash, newest_slot, has_blocks: true }).into();
         Self { root, ledgers, write_count: Arc::default() }
     }
 
@@ -349,4 +354,37 @@ fn blocks_must_come_from_a_quorum_of_nodes_of_the_stored_ledger() {
     fixture.ledgers.iter_mut().for_each(|ledger| ledger.genesis_hash[0] ^= 1);
     fixture.migrate().unwrap();
     assert!(fixture.read_outcomes() == compute_expected_outcomes());
+}
+
+#[test]
+fn landing_in_the_scanned_blocks_raises_an_alarm_only_if_no_disk_has_its_vote() {
+    let mut fixture = Fixture::new();
+    let (disk, copies) = read_summary(&fixture.get_data_dir(0));
+    let voted_key = copies.iter().find(|copy| !copy.origin.is_recorded()).unwrap().outcome.key;
+    let foreign_key = IntentKey::from_intent_id("stolen");
+    let entries = [foreign_key, voted_key].map(|key| BlockEntry {
+        signature: Signature([key.0[0]; 64]),
+        fee_payer: Address::from(*disk.fee_payers.first().unwrap()),
+        intent_key: Some(key),
+        execution: Default::default(),
+    });
+    fixture.ledgers.iter_mut().for_each(|ledger| ledger.entries = entries.to_vec());
+    fixture.migrate().unwrap();
+    for index in 0..NAMES.len() {
+        let directory = DataDirectory::open(&fixture.get_data_dir(index), fixture.get_cluster_id(), index).unwrap();
+        let AlarmRecord { count, subject, .. } = AlarmRecord::read(&directory).unwrap();
+        assert_eq!((count, &subject[..16]), (1, &foreign_key.0[..]), "index={index}");
+    }
+}
+
+#[test]
+fn unaudited_landings_are_read_from_the_first_intact_copy() {
+    let fixture = Fixture::new();
+    let path = fixture.get_data_dir(0).join("pending-landings");
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    let mut copy = [&1u32.to_le_bytes()[..], &[7; 16], &500u64.to_le_bytes()].concat();
+    copy.extend(crc32fast::hash(&copy).to_le_bytes());
+    file.write_all_at(&copy[..20], 0).unwrap();
+    file.write_all_at(&copy, file.metadata().unwrap().len() / 2).unwrap();
+    assert_eq!(read_summary(&fixture.get_data_dir(0)).0.unaudited_keys, [IntentKey([7; 16])].into());
 }

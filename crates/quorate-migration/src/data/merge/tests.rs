@@ -117,3 +117,16 @@ fn unrecorded_landing_takes_the_details_and_the_charge_of_the_request_with_its_s
         assert_eq!(sums.get(&Budget { token: create_token(2), ..fees }).copied(), expected_fees);
     }
 }
+
+#[test]
+fn stored_landing_is_foreign_if_it_was_unaudited_and_no_copy_has_voters() {
+    for (is_unaudited, voters, is_foreign) in [(true, 0, true), (true, 0b111, false), (false, 0, false)] {
+        let mut disks = vec![DiskSummary::default(); 3];
+        disks[0].unaudited_keys.extend(is_unaudited.then_some(KEY));
+        let mut copies = Vec::from_iter((0..3).map(|index| (create_copy(Origin::Store, LANDED, 100, 0), index)));
+        copies[2].0.outcome.voters = voters;
+        let mut merger = Merger::new(&disks, END_TIME_MS, PERIOD_START_S);
+        merger.merge_copies(&mut copies);
+        assert_eq!(merger.foreign_keys == [KEY], is_foreign, "is_unaudited={is_unaudited}, voters={voters}");
+    }
+}

@@ -13,7 +13,7 @@ use std::path::Path;
 use quorate_types::{ExecutorIndex, IntentKey, Slot};
 use serde::{Deserialize, Serialize};
 
-use self::files::{read_checked_file, read_control_file, read_intact_bytes};
+use self::files::{read_checked_file, read_control_file, read_intact_bytes, verify_checksum};
 use self::log::read_log;
 pub use self::log_record::{Budget, Counter, RequestSummary, Resource};
 use self::log_record::{IntentKind, LogRecord, Progress, Record};
@@ -92,6 +92,8 @@ pub struct DiskSummary {
     pub counters: BTreeMap<Budget, Counter>,
     /// The requests of the recent intents. A block names only the signature of a landing.
     pub requests: BTreeMap<IntentKey, BTreeSet<RequestSummary>>,
+    /// The landings that this executor knew only from a block, and whose voters it had yet to find.
+    pub unaudited_keys: BTreeSet<IntentKey>,
 }
 
 /// What only this executor needs of its directory.
@@ -172,9 +174,25 @@ pub fn read_directory(
         is_stopped: data_dir.join("stopped").try_exists()?,
         genesis_hash: ledger.and_then(|file| file.values.map(u64::to_le_bytes).as_flattened().try_into().ok()),
         newest_landing,
+        unaudited_keys: read_unaudited_keys(data_dir)?,
         names: names.split(['\n', '\0']).skip(1).filter(|line| !line.is_empty()).map(str::to_owned).collect(),
         ..summary
     })
+}
+
+/// An entry is a key (16 bytes) and a slot (8). `unknown-landings` has only entries and a CRC-32, and prevails. Each half of
+/// `pending-landings` is a copy with the count of its entries (4 bytes) before them, and the first intact one counts.
+fn read_unaudited_keys(data_dir: &Path) -> anyhow::Result<BTreeSet<IntentKey>> {
+    const ENTRY_BYTES: usize = 24;
+    let bytes = read_intact_bytes(&data_dir.join("pending-landings"))?;
+    let decode_copy = |offset: usize| {
+        let entry_count = u32::from_le_bytes(*bytes[offset..].first_chunk()?) as usize;
+        let copy = bytes[offset..].get(..entry_count * ENTRY_BYTES + 8)?;
+        Some(verify_checksum(copy, 0)?[4..].to_vec())
+    };
+    let entries = read_checked_file(&data_dir.join("unknown-landings"))?.filter(|entries| !entries.is_empty());
+    let entries = entries.or_else(|| [0, bytes.len() / 2].into_iter().find_map(decode_copy)).unwrap_or_default();
+    Ok(entries.chunks_exact(ENTRY_BYTES).filter_map(|entry| entry.first_chunk().copied().map(IntentKey)).collect())
 }
 
 fn describe_damage(store: &store::StoreCounts, has_log_gap: bool, progress: &Progress) -> Option<String> {
