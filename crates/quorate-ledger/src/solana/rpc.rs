@@ -284,3 +284,58 @@ impl Node {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::try_join_all;
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    const CONNECTION_COUNT: usize = 24;
+
+    /// Replies only after all requests have arrived, so that each has its own connection. Their bodies are `[]`.
+    async fn answer_concurrent_requests(listener: &TcpListener) -> Vec<BufReader<TcpStream>> {
+        let mut connections = Vec::new();
+        for _ in 0..CONNECTION_COUNT {
+            let mut connection = BufReader::new(listener.accept().await.unwrap().0);
+            connection.read_until(b']', &mut Vec::new()).await.unwrap();
+            connections.push(connection);
+        }
+        for connection in &mut connections {
+            connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n[]").await.unwrap();
+        }
+        connections
+    }
+
+    #[tokio::test]
+    async fn one_timeout_discards_every_idle_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = Url::parse(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        let node = Node::new(url, &BTreeMap::new(), Hash::default(), 5_000).unwrap();
+        let client = Arc::clone(&node.client.lock());
+        let requests = try_join_all((0..CONNECTION_COUNT).map(|_| node.post_request(&client, &[])));
+        let (replies, silent_connections) = tokio::join!(requests, answer_concurrent_requests(&listener));
+        assert!(replies.is_ok());
+        drop(client);
+
+        // As after a load balancer's failover, no open connection answers. The calls follow each other.
+        let send_calls = async {
+            loop {
+                let result = node.send_batch(&[], Priority::Live, ClusterCheck::Blockhash).await;
+                assert!(matches!(result, Err(CallError::Timeout(_))));
+            }
+        };
+        tokio::select! {
+            new_connection = listener.accept() => drop(new_connection.unwrap()),
+            () = send_calls => {}
+        }
+        drop(node);
+        let mut tried_count = 0;
+        for mut connection in silent_connections {
+            tried_count += usize::from(connection.read_to_end(&mut Vec::new()).await.unwrap() > 0);
+        }
+        assert_eq!(tried_count, 1);
+    }
+}
