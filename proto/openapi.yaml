@@ -435,6 +435,10 @@ components:
         dry_run: { type: boolean, default: false }
         min_solana_slot: { type: integer, minimum: 0, description: The pin is a block at or after this Solana slot. It excludes a named pin. }
         label: { type: string, description: Up to 64 bytes of text that the outcome keeps. }
+        priority:
+          description: At most the token's max_priority. Defaults to normal, or to a lower max_priority.
+          type: string
+          enum: [high, normal, low]
     LiquidationAction:
       type: object
       additionalProperties: false

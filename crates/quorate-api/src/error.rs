@@ -56,7 +56,7 @@ define_error_codes! {
     InvalidTimestamp = 400, "invalid_timestamp", "`triggered_at_ms` is in the wrong unit, or leads the cluster's clock by more than 1 s.";
     InvalidPin = 400, "invalid_pin", "The pin leads the newest slot by more than 16 slots, or differs from the slot of a slot-bound id.";
     Unauthenticated = 401, "unauthenticated", "The bearer token is missing, unknown or revoked.";
-    MissingScope = 403, "missing_scope", "The token lacks the scope that the operation needs.";
+    MissingScope = 403, "missing_scope", "The token lacks the scope that the operation needs, or the intent's `priority` exceeds its `max_priority`.";
     UnknownIntent = 404, "unknown_intent", "A quorum has no record of the id.";
     UnknownPath = 404, "unknown_path", "The API has no such path.";
     MethodNotAllowed = 405, "method_not_allowed", "The path does not take this HTTP method.";

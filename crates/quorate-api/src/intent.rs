@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use quorate_types::Slot;
 use quorate_types::{
-    AccountMeta, Action, Address, DEFAULT_STRATEGY_VERSION, Instruction, TargetWeight, TransactionOptions,
+    AccountMeta, Action, Address, DEFAULT_STRATEGY_VERSION, Instruction, Priority, TargetWeight, TransactionOptions,
 };
 
 use crate::error::{ApiError, ErrorCode};
@@ -30,6 +30,8 @@ pub struct Intent {
     pub label: Option<String>,
     /// The pin is a block at or after this Solana slot. It excludes a named pin.
     pub min_solana_slot: Option<Slot>,
+    /// At most the token's `max_priority`. `None` is [`Priority::Normal`], or a lower `max_priority`.
+    pub priority: Option<Priority>,
 }
 
 impl Intent {
@@ -44,6 +46,7 @@ impl Intent {
             is_dry_run: false,
             label: None,
             min_solana_slot: None,
+            priority: None,
         }
     }
 
@@ -66,6 +69,7 @@ impl Intent {
             dry_run: self.is_dry_run,
             label: self.label.clone(),
             min_solana_slot: self.min_solana_slot,
+            priority: self.priority.map(|priority| priority.to_name().to_owned()),
         }
     }
 }
@@ -79,6 +83,8 @@ pub struct IntentHeader {
     triggered_at_ms: Option<u64>,
     #[prost(uint32, optional, tag = "3")]
     window_ms: Option<u32>,
+    #[prost(string, optional, tag = "15")]
+    priority: Option<String>,
 }
 
 impl IntentHeader {
@@ -87,9 +93,17 @@ impl IntentHeader {
         Self::decode(bytes).map_err(|error| ErrorCode::MalformedRequest.with_message(error))
     }
 
+    pub fn parse_priority(&self) -> Result<Option<Priority>, ApiError> {
+        self.priority.as_deref().map(parse_priority).transpose()
+    }
+
     pub fn find_deadline_ms(&self) -> Option<u64> {
         Some(self.triggered_at_ms?.saturating_add(self.window_ms.unwrap_or(DEFAULT_WINDOW_MS).into()))
     }
+}
+
+pub(crate) fn parse_priority(name: &str) -> Result<Priority, ApiError> {
+    name.parse().map_err(|message| ErrorCode::InvalidField.with_message(format_args!("priority: {message}")))
 }
 
 /// Checks the length of an encoded `quorate.v1.Intent`.
@@ -120,6 +134,7 @@ impl TryFrom<proto::Intent> for Intent {
             is_dry_run: intent.dry_run,
             label: intent.label,
             min_solana_slot: intent.min_solana_slot,
+            priority: intent.priority.as_deref().map(parse_priority).transpose()?,
         })
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
 use crate::error::{ApiError, ErrorCode};
-use crate::intent::Intent;
+use crate::intent::{Intent, parse_priority};
 use crate::limits::DEFAULT_WINDOW_MS;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -33,6 +33,7 @@ struct IntentJson {
     dry_run: Option<bool>,
     label: Option<String>,
     min_solana_slot: Option<u64>,
+    priority: Option<String>,
 }
 
 /// The keys of all kinds. Serde's tagged enums buffer their input, which loses the path of an error.
@@ -143,6 +144,7 @@ pub fn parse_intent_json(bytes: &[u8]) -> Result<Intent, ApiError> {
         is_dry_run: json.dry_run.unwrap_or(false),
         label: json.label,
         min_solana_slot: json.min_solana_slot,
+        priority: json.priority.as_deref().map(parse_priority).transpose()?,
     })
 }
 
@@ -260,6 +262,7 @@ pub fn format_intent_json(intent: &Intent) -> Value {
         "fee_payer": intent.options.fee_payer.map(|address| address.to_string()),
         "label": intent.label,
         "min_solana_slot": intent.min_solana_slot,
+        "priority": intent.priority,
         "dry_run": intent.is_dry_run.then_some(true),
     });
     json.as_object_mut().expect("the literal is an object").retain(|_, value| !value.is_null());

@@ -28,5 +28,5 @@ pub use executor_client::{ExecutorClient, OutcomeSubscription};
 pub use options::{BackupTransport, ClientOptions, Connection, Connector, DatagramSender};
 pub use quorate_api::config::{Endpoint, Token};
 pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, parse_instruction_json, proto};
-pub use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
+pub use quorate_types::{AccountMeta, Action, Address, Instruction, Priority, TargetWeight, TransactionOptions};
 pub use results::{ClientError, FinalAnswer, Observer, Statistics};

@@ -41,8 +41,10 @@ pub(crate) fn flatten_value(key: &str, value: &Value, values: &mut BTreeMap<Stri
 
 fn list_values(document: &ClusterDocument) -> BTreeMap<String, Value> {
     let mut tokens = Map::new();
-    for TokenRecord { name, sha256, scopes, max_requests_per_s, is_previous } in &document.tokens.records {
-        let token = tokens.entry(name).or_insert(json!({"scopes": scopes, "max_requests_per_s": max_requests_per_s}));
+    for TokenRecord { name, sha256, scopes, max_requests_per_s, max_priority, is_previous } in &document.tokens.records
+    {
+        let grant = json!({"scopes": scopes, "max_requests_per_s": max_requests_per_s, "max_priority": max_priority});
+        let token = tokens.entry(name).or_insert(grant);
         token[if *is_previous { "previous_sha256" } else { "sha256" }] = hex::encode(&sha256.0[..4]).into();
     }
     let mut values = BTreeMap::new();
@@ -89,6 +91,7 @@ impl ClusterDocument {
             keys.extend(has_new_scope.then(|| format!("{key}.scopes")));
             let has_higher_rate = grant.max_requests_per_s > old_grant.max_requests_per_s;
             keys.extend(has_higher_rate.then(|| format!("{key}.max_requests_per_s")));
+            keys.extend((grant.max_priority > old_grant.max_priority).then(|| format!("{key}.max_priority")));
         }
         keys
     }

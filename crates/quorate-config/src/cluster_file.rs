@@ -186,11 +186,8 @@ impl ClusterFile {
 }
 
 fn create_default_grants() -> Vec<TokenGrant> {
-    let create_grant = |(name, scopes): (&str, Vec<Scope>)| TokenGrant {
-        name: name.to_owned(),
-        scopes,
-        max_requests_per_s: TokenGrant::get_default_rate(),
-    };
+    let create_grant =
+        |(name, scopes): (&str, Vec<Scope>)| TokenGrant::new(name, scopes, TokenGrant::get_default_rate());
     [("bot", TokenGrant::get_default_scopes()), ("operator", vec![Scope::Read, Scope::Admin])].map(create_grant).into()
 }
 

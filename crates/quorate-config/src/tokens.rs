@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 pub use quorate_api::config::Token;
 use quorate_transaction::Limits;
-use quorate_types::TokenId;
+use quorate_types::{Priority, TokenId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -61,9 +61,15 @@ pub struct TokenGrant {
     pub scopes: Vec<Scope>,
     #[serde(default = "TokenGrant::get_default_rate")]
     pub max_requests_per_s: u32,
+    #[serde(default, skip_serializing_if = "Priority::is_default")]
+    pub max_priority: Priority,
 }
 
 impl TokenGrant {
+    pub fn new(name: impl Into<String>, scopes: impl Into<Vec<Scope>>, max_requests_per_s: u32) -> Self {
+        Self { name: name.into(), scopes: scopes.into(), max_requests_per_s, max_priority: Priority::default() }
+    }
+
     pub fn get_default_scopes() -> Vec<Scope> {
         vec![Scope::Submit, Scope::Read]
     }
@@ -82,6 +88,8 @@ pub struct TokenRecord {
     pub scopes: Vec<Scope>,
     /// The limit at each executor.
     pub max_requests_per_s: u32,
+    #[serde(default, skip_serializing_if = "Priority::is_default")]
+    pub max_priority: Priority,
     /// A rotation has given `name` a newer secret. The limits, their use and the outcomes go by the name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_previous: bool,
@@ -100,7 +108,8 @@ pub struct TokenSet {
 
 impl TokenRecord {
     pub fn to_grant(&self) -> TokenGrant {
-        TokenGrant { name: self.name.clone(), scopes: self.scopes.clone(), max_requests_per_s: self.max_requests_per_s }
+        let Self { name, scopes, max_requests_per_s, max_priority, .. } = self.clone();
+        TokenGrant { name, scopes, max_requests_per_s, max_priority }
     }
 }
 
@@ -135,12 +144,12 @@ impl TokenSet {
 
     /// Generates a token for `grant` and records its hash.
     pub fn issue_token(&mut self, grant: &TokenGrant) -> Result<Token, ConfigError> {
-        let TokenGrant { name, scopes, max_requests_per_s } = grant.clone();
+        let TokenGrant { name, scopes, max_requests_per_s, max_priority } = grant.clone();
         let is_new = self.records.iter().all(|record| TokenId::from_name(&record.name) != TokenId::from_name(&name));
         check_value(is_new, "token.name", &name, "a token with this name exists, or one whose name has the same hash")?;
         let token = Token::generate();
         let sha256 = TokenHash::from_token(token.expose_secret());
-        let record = TokenRecord { name, sha256, scopes, max_requests_per_s, is_previous: false };
+        let record = TokenRecord { name, sha256, scopes, max_requests_per_s, max_priority, is_previous: false };
         validate_record(&record)?;
         self.revoked_names.remove(&record.name);
         self.records.push(record);
@@ -155,9 +164,10 @@ impl TokenSet {
 
 /// Returns equal values for `records` that permit the same, in any order.
 pub fn compute_tokens_hash<'a>(records: impl Iterator<Item = &'a TokenRecord>) -> u32 {
-    let format_record = |TokenRecord { name, sha256, scopes, max_requests_per_s, .. }: &TokenRecord| {
+    let format_record = |TokenRecord { name, sha256, scopes, max_requests_per_s, max_priority, .. }: &TokenRecord| {
         let scopes: BTreeSet<_> = scopes.iter().map(|scope| scope.to_name()).collect();
-        format!("{name} {} {} {max_requests_per_s}\n", hex::encode(sha256.0), Vec::from_iter(scopes).join(","))
+        let (hash, scopes) = (hex::encode(sha256.0), Vec::from_iter(scopes).join(","));
+        format!("{name} {hash} {scopes} {max_requests_per_s} {}\n", max_priority.to_name())
     };
     let lines: BTreeSet<_> = records.map(format_record).collect();
     u32::from_be_bytes(*Sha256::digest(String::from_iter(lines)).first_chunk().expect("a SHA-256 digest has 32 bytes"))

@@ -23,7 +23,7 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 fn a_token_is_added_to_and_revoked_from_every_executor() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
     let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
-    let grant = TokenGrant { name: "rebalancer".into(), scopes: vec![Scope::Submit], max_requests_per_s: 7 };
+    let grant = TokenGrant::new("rebalancer", [Scope::Submit], 7);
     let path = cluster.add_token(&grant).unwrap();
     assert_error(cluster.add_token(&grant), "a token with this name exists");
     let token = ClientConfig::load(&path).unwrap().load_token().unwrap();
@@ -218,7 +218,7 @@ fn changes_keep_the_comments_of_an_operator() {
     cluster.replace_machine("us-east-1", &Machine::from_address("10.1.0.9".parse().unwrap())).unwrap();
     cluster.add_fee_payer(&Keypair::generate(KeyAlgorithm::Ed25519)).unwrap();
     cluster.revoke_token("liquidator").unwrap();
-    cluster.add_token(&TokenGrant { name: "new".into(), scopes: vec![Scope::Submit], max_requests_per_s: 7 }).unwrap();
+    cluster.add_token(&TokenGrant::new("new", [Scope::Submit], 7)).unwrap();
 
     assert_eq!(ExecutorConfig::load(&config_path).unwrap(), cluster.get_configs()[0]);
     for (path, _, commented) in commented_lines {
@@ -297,7 +297,7 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
                 Machine { api_host: host_name.map(str::to_owned), ..Machine::from_address(address.parse().unwrap()) };
             cluster.replace_machine("ap-northeast-1", &machine).unwrap();
             host = host_name.unwrap_or(address);
-            let grant = TokenGrant { name: format!("new{index}"), scopes: vec![Scope::Submit], max_requests_per_s: 7 };
+            let grant = TokenGrant::new(format!("new{index}"), [Scope::Submit], 7);
             cluster.add_token(&grant).unwrap();
 
             let ca_pem = load_client_ca_pem(&initialized, "liquidator");

@@ -97,7 +97,7 @@ fn interrupted_rotation_is_repeated_before_the_previous_secret_is_revoked() {
 #[test]
 fn interrupted_addition_and_revocation_of_a_token_are_repeated() {
     let (cluster, _directory) = create_cluster(CLUSTER_FILE);
-    let grant = TokenGrant { name: "new".into(), scopes: vec![Scope::Submit], max_requests_per_s: 7 };
+    let grant = TokenGrant::new("new", [Scope::Submit], 7);
     run_without_document(&cluster, |directory| directory.add_token(&grant));
     let first_secret = load_secret(&cluster, "new");
     let path = open_directory(&cluster).add_token(&grant).unwrap();

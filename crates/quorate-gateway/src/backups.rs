@@ -9,7 +9,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use quorate_api::{ApiError, Call, IntentHeader, Operation};
 use quorate_config::TokenHash;
-use quorate_types::IntentKey;
+use quorate_types::{IntentKey, Priority};
 
 use crate::calls::CallTable;
 use crate::engine::{Backup, Preview, Reply, ReplySink, Waiter};
@@ -42,8 +42,8 @@ impl BackupSession {
         };
         let (token, now) = (Some(caller.usage.token_id), Instant::now());
         for call in calls {
-            match caller.authorize_backup(now).and_then(|()| decode_header(&call)) {
-                Ok((key, deadline_ms)) => {
+            match caller.authorize_backup(now).and_then(|()| decode_header(&caller, &call)) {
+                Ok((key, deadline_ms, priority)) => {
                     let sink = Arc::new(HeldBackup { session: self.clone(), call });
                     let waiter = Waiter {
                         sink,
@@ -53,7 +53,7 @@ impl BackupSession {
                         has_default_pin: false,
                         min_solana_slot: None,
                     };
-                    backups.push(Backup { key, token, client_id: self.client_id, deadline_ms, waiter });
+                    backups.push(Backup { key, token, priority, client_id: self.client_id, deadline_ms, waiter });
                 }
                 Err(error) => self.report_error(call.tag, error),
             }
@@ -88,8 +88,8 @@ impl BackupSession {
     }
 }
 
-/// Returns the key and the deadline. A default trigger time would differ from that of the call.
-fn decode_header(call: &Call) -> Result<(IntentKey, u64), ApiError> {
+/// Returns the key, the deadline and the priority. A default trigger time would differ from that of the call.
+fn decode_header(caller: &Caller, call: &Call) -> Result<(IntentKey, u64, Priority), ApiError> {
     let Some(Operation::Submit(bytes)) = &call.operation else {
         return Err(ApiError::from_field("the operation of a backup", "another", "submit"));
     };
@@ -97,7 +97,8 @@ fn decode_header(call: &Call) -> Result<(IntentKey, u64), ApiError> {
     let deadline_ms = header.find_deadline_ms();
     let report_missing_time =
         || ApiError::from_field("triggered_at_ms of a backup", "none", "Unix time in milliseconds");
-    Ok((IntentKey::from_intent_id(&header.intent_id), deadline_ms.ok_or_else(report_missing_time)?))
+    let priority = caller.resolve_priority(header.parse_priority()?)?;
+    Ok((IntentKey::from_intent_id(&header.intent_id), deadline_ms.ok_or_else(report_missing_time)?, priority))
 }
 
 struct HeldBackup {

@@ -12,7 +12,7 @@ use quorate_api::limits::MAX_WAITING_CALL_COUNT;
 use quorate_api::proto::Configuration;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{Scope, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
-use quorate_types::{MAX_EXECUTOR_COUNT, TokenId};
+use quorate_types::{MAX_EXECUTOR_COUNT, Priority, TokenId};
 use tokio::sync::Semaphore;
 
 use crate::quotas::{Permit, Quota, Resource, ResourcePool};
@@ -92,6 +92,20 @@ impl Caller {
         Ok(())
     }
 
+    /// Returns the priority of an intent that has asked for `requested`.
+    pub fn resolve_priority(&self, requested: Option<Priority>) -> Result<Priority, ApiError> {
+        let TokenRecord { name, max_priority, .. } = &self.record;
+        match requested {
+            None => Ok(Priority::default().min(*max_priority)),
+            Some(priority) if priority <= *max_priority => Ok(priority),
+            Some(priority) => Err(ErrorCode::MissingScope.with_message(format_args!(
+                "priority: expected at most {:?}, the max_priority of token {name:?}, got {:?}",
+                max_priority.to_name(),
+                priority.to_name()
+            ))),
+        }
+    }
+
     /// Checks `scope`, and counts one call against the rate.
     /// The emergency stop is exempt, because a runaway bot may share the operator's token.
     pub fn authorize(&self, scope: Scope, now: Instant) -> Result<(), ApiError> {
@@ -142,6 +156,7 @@ impl TokenTable {
             sha256: apply_token_sha256,
             scopes: vec![Scope::Admin],
             max_requests_per_s: 1,
+            max_priority: Priority::Low,
             is_previous: false,
         };
         let authority = Arc::new(Caller { record, usage: Usage::new(AUTHORITY_NAME, &pool) });

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
 use quorate_transaction::ActionValidator;
-use quorate_types::{IntentKey, MAX_LABEL_BYTES, Request, RequestFlags, RequestMetadata, Slot, TokenId};
+use quorate_types::{IntentKey, MAX_LABEL_BYTES, Priority, Request, RequestFlags, RequestMetadata, Slot, TokenId};
 use quorate_wire::MAX_FEED_LAG_SLOTS;
 use tokio::sync::watch;
 
@@ -69,7 +69,13 @@ pub(crate) struct RequestValidator<'a> {
 
 impl RequestValidator<'_> {
     /// `body` is the result of [`ActionValidator::validate_request`] for `intent`.
-    pub fn validate_intent(&self, intent: &Intent, body: Bytes, token: TokenId) -> Result<Request, ApiError> {
+    pub fn validate_intent(
+        &self,
+        intent: &Intent,
+        body: Bytes,
+        token: TokenId,
+        priority: Priority,
+    ) -> Result<Request, ApiError> {
         let bound_slot = self.validate_intent_id(&intent.intent_id)?;
         let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms.saturating_sub(self.max_time_lead_ms));
         self.check_trigger_time(triggered_at_ms)?;
@@ -90,7 +96,7 @@ impl RequestValidator<'_> {
             key,
             pinned_slot,
             deadline_ms: triggered_at_ms.min(self.time_ms + self.max_time_lag_ms) + u64::from(intent.window_ms),
-            flags: RequestFlags { is_slot_bound: bound_slot.is_some(), is_dry_run: intent.is_dry_run },
+            flags: RequestFlags { is_slot_bound: bound_slot.is_some(), is_dry_run: intent.is_dry_run, priority },
             token: Some(token),
             metadata: RequestMetadata::from_action(&intent.intent_id, intent.label.as_deref(), &intent.action),
             body,

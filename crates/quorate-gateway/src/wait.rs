@@ -58,7 +58,14 @@ pub(crate) struct CallResult {
 impl Service {
     pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
         let mut calls = CallTable::new(caller.usage.clone());
-        calls.stage_intent(self, &self.create_validator(), 0, intent, intent.pinned_slot.is_some(), wait.wait_ms)?;
+        calls.stage_intent(
+            self,
+            (&self.create_validator(), caller),
+            0,
+            intent,
+            intent.pinned_slot.is_some(),
+            wait.wait_ms,
+        )?;
         calls.flush_intents(self);
         self.wait_for_result(calls, wait.wait_for).await
     }

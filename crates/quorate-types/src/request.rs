@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{IntentKey, RequestMetadata, Slot, TokenId, hash_parts};
+use super::{IntentKey, Priority, RequestMetadata, Slot, TokenId, hash_parts};
 
 /// Identifies everything in a request that affects the transaction bytes or its outcome's details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub struct RequestFlags {
     pub is_slot_bound: bool,
     /// Executors vote and never submit.
     pub is_dry_run: bool,
+    pub priority: Priority,
 }
 
 /// The time from a trigger to its deadline, unless the intent sets another.

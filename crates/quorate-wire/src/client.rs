@@ -1,6 +1,6 @@
 //! What the gateway and a node exchange about the calls of clients.
 
-use quorate_types::{Answer, BlockTime, IntentKey, Slot, TokenId};
+use quorate_types::{Answer, BlockTime, IntentKey, Priority, Slot, TokenId};
 
 /// What clients need to know to make a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,6 +29,7 @@ pub struct NodeState {
 pub struct Backup<W> {
     pub key: IntentKey,
     pub token: Option<TokenId>,
+    pub priority: Priority,
     /// Equal for the backups of one client. It only selects the length of the hold.
     pub client_id: u32,
     pub deadline_ms: u64,

@@ -3,7 +3,7 @@
 //! | field | encoding |
 //! | --- | --- |
 //! | tag | [`REQUEST_TAG`] and five flags |
-//! | token | a varint (zero for none), unless it equals that of the packet's previous request |
+//! | token, priority | a varint with the token (zero for none) in its low 32 bits and the index in [`PRIORITIES`] above, unless both equal those of the packet's previous request |
 //! | pinned slot, base index | a varint each, unless both equal those of the packet's previous request |
 //! | deadline | the difference from that of the packet's previous request, or from zero, as a signed varint |
 //! | metadata | twice the length of the prefix that it shares with that of the packet's previous request, plus one if the key follows (a varint); the length of the rest (a varint); the rest |
@@ -14,7 +14,9 @@
 
 use std::num::NonZeroU32;
 
-use quorate_types::{ArenaKind, IntentKey, Request, RequestFlags, RequestMetadata, Slot, TokenId, copy_to_arena};
+use quorate_types::{
+    ArenaKind, IntentKey, Priority, Request, RequestFlags, RequestMetadata, Slot, TokenId, copy_to_arena,
+};
 use smallvec::SmallVec;
 
 use crate::dictionary::{Address, Dictionary, EntryIndex, EntryIndexes, Replica, WINDOW_LENGTH};
@@ -31,6 +33,7 @@ const SLOT_BOUND_FLAG: u8 = 2;
 const DRY_RUN_FLAG: u8 = 4;
 const NEW_BASE_FLAG: u8 = 8;
 const NEW_TOKEN_FLAG: u8 = 16;
+const PRIORITIES: [Priority; Priority::COUNT] = [Priority::Normal, Priority::Low, Priority::High];
 
 const LITERAL_TAG: u8 = 0xff;
 const _: () = assert!(WINDOW_LENGTH >> 8 < LITERAL_TAG as u64);
@@ -42,6 +45,7 @@ pub struct RequestContext {
     base_index: EntryIndex,
     deadline_ms: u64,
     token: Option<TokenId>,
+    priority: Priority,
     metadata: RequestMetadata,
 }
 
@@ -79,9 +83,12 @@ impl<'a> IndexedRequest<'a> {
     /// `base_index` is the index that the receiver has acknowledged, at most the end of the dictionary's window.
     pub fn encode(&self, base_index: EntryIndex, context: &mut RequestContext, output: &mut Vec<u8>) {
         let Request { key, pinned_slot, deadline_ms, flags, token, .. } = *self.request;
-        let metadata = self.request.metadata.clone();
-        let previous =
-            std::mem::replace(context, RequestContext { pinned_slot, base_index, deadline_ms, token, metadata });
+        let (metadata, priority) = (self.request.metadata.clone(), flags.priority);
+        let previous = std::mem::replace(
+            context,
+            RequestContext { pinned_slot, base_index, deadline_ms, token, priority, metadata },
+        );
+        let has_new_token = (token, priority) != (previous.token, previous.priority);
         let has_new_base = (pinned_slot, base_index) != (previous.pinned_slot, previous.base_index);
         output.push(
             REQUEST_TAG
@@ -89,10 +96,11 @@ impl<'a> IndexedRequest<'a> {
                 + u8::from(flags.is_slot_bound) * SLOT_BOUND_FLAG
                 + u8::from(flags.is_dry_run) * DRY_RUN_FLAG
                 + u8::from(has_new_base) * NEW_BASE_FLAG
-                + u8::from(token != previous.token) * NEW_TOKEN_FLAG,
+                + u8::from(has_new_token) * NEW_TOKEN_FLAG,
         );
-        if token != previous.token {
-            encode_value(&token.map_or(0, |id| id.0.get()), output);
+        if has_new_token {
+            let priority_index = PRIORITIES.iter().position(|&other| other == priority).expect("it lists all") as u64;
+            encode_value(&(priority_index << 32 | token.map_or(0, |id| u64::from(id.0.get()))), output);
         }
         if has_new_base {
             encode_value(&(pinned_slot, base_index), output);
@@ -132,7 +140,10 @@ pub fn decode_request(
     replica: Option<&Replica>,
 ) -> Result<Option<Message>, DecodeError> {
     if tag & NEW_TOKEN_FLAG != 0 {
-        context.token = NonZeroU32::new(decode_value(input)?).map(TokenId);
+        let value: u64 = decode_value(input)?;
+        let priority_index = (value >> 32) as usize;
+        check_range("priority_index", priority_index, Priority::COUNT - 1)?;
+        (context.token, context.priority) = (NonZeroU32::new(value as u32).map(TokenId), PRIORITIES[priority_index]);
     }
     if tag & NEW_BASE_FLAG != 0 {
         (context.pinned_slot, context.base_index) = decode_value(input)?;
@@ -166,8 +177,9 @@ pub fn decode_request(
         }
     }
     body.extend_from_slice(take_bytes(input, rest_bytes)?);
-    let flags = RequestFlags { is_slot_bound: tag & SLOT_BOUND_FLAG != 0, is_dry_run: tag & DRY_RUN_FLAG != 0 };
-    let RequestContext { pinned_slot, deadline_ms, token, .. } = *context;
+    let RequestContext { pinned_slot, deadline_ms, token, priority, .. } = *context;
+    let flags =
+        RequestFlags { is_slot_bound: tag & SLOT_BOUND_FLAG != 0, is_dry_run: tag & DRY_RUN_FLAG != 0, priority };
     Ok((body.len() == body_bytes).then(|| Message::Request {
         request: Request {
             key,

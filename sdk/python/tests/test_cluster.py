@@ -408,7 +408,7 @@ async def test_tls_verifies_the_executor(options: ClientOptions, cluster: Cluste
 
 
 async def test_outcome_keeps_the_label_and_the_pin_obeys_its_minimum(client: Client, options: ClientOptions) -> None:
-    intent = replace(create_intent(), label="desk/é", min_solana_slot=client.pin_slot + 1)
+    intent = replace(create_intent(), label="desk/é", priority="high", min_solana_slot=client.pin_slot + 1)
     answer = await client.submit(intent)
     assert isinstance(answer, Submitted) and answer.pinned_slot is not None
     assert intent.min_solana_slot is not None and answer.pinned_slot >= intent.min_solana_slot

@@ -76,6 +76,7 @@ def test_invalid_intent_id_is_rejected(intent_id: str) -> None:
         ({"label": "é" * 33}, "label: expected at most 64 bytes of UTF-8"),
         ({"label": "\ud800"}, "label: expected at most 64 bytes of UTF-8"),
         ({"min_solana_slot": -1}, "min_solana_slot: expected"),
+        ({"priority": "urgent"}, "priority: expected"),
         ({"dry_run": "false"}, "dry_run: expected a value of type bool, got 'false'"),
         ({"action": Custom("a", parameters="AQ==")}, "parameters: expected a value of type bytes"),
         ({"action": Custom("a", UNHEALTHY_POSITION)}, "addresses: expected a list"),

@@ -50,6 +50,7 @@ export const INTENT_KEYS: readonly (keyof Intent)[] = [
   "dryRun",
   "label",
   "minSolanaSlot",
+  "priority",
 ];
 const ACTION_KEYS: { [Kind in Action["kind"]]: readonly (keyof Extract<Action, { kind: Kind }>)[] } = {
   liquidation: ["kind", "position", "version"],
@@ -116,6 +117,7 @@ export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number,
   if (intent.dryRun !== undefined) writer.uint32(INTENT.dryRun).bool(checkBoolean("dryRun", intent.dryRun));
   if (intent.label !== undefined) writer.uint32(INTENT.label).string(checkLabel(intent.label));
   writeUint64(writer, INTENT.minSolanaSlot, "minSolanaSlot", intent.minSolanaSlot);
+  if (intent.priority !== undefined) writer.uint32(INTENT.priority).string(checkPriority(intent.priority));
   writeAction(writer, intent.action);
   const encoded = writer.ldelim().ldelim().finish();
   if (encoded.length > MAX_INTENT_BYTES) {
@@ -123,6 +125,11 @@ export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number,
     throw new RejectedError(413, "request_too_large", detail);
   }
   return encoded;
+}
+
+function checkPriority(priority: string): string {
+  if (["high", "normal", "low"].includes(priority)) return priority;
+  throw createFieldError("priority", priority, '"high", "normal" or "low"');
 }
 
 function checkLabel(label: string): string {

@@ -86,6 +86,8 @@ export interface Intent {
   readonly label?: string;
   /** The pin is a block at or after this Solana slot. It excludes a named pin. */
   readonly minSolanaSlot?: number | bigint;
+  /** At most the token's `max_priority`. Defaults to "normal", or to a lower `max_priority`. */
+  readonly priority?: "high" | "normal" | "low";
 }
 
 /** Returns the text that identifies the intent in the outcome stream. Its bytes start the intent address. */

@@ -62,7 +62,7 @@ test("concatenated calls are one batch", () => {
   const addresses = [ADDRESS, ADDRESS.toBase58(), ADDRESS.toBytes()];
   const custom: Action = { kind: "custom", strategy: "stop_loss", version: 2, addresses, parameters: Buffer.of(1) };
   const intents: Intent[] = [
-    { intentId: "a😀", action, label: "desk/é", minSolanaSlot: 7 },
+    { intentId: "a😀", action, label: "desk/é", minSolanaSlot: 7, priority: "high" },
     { intentId: "@7:b", action },
     { intentId: "c", action: custom, pinnedSlot: 2n ** 63n + 1n },
   ];
@@ -76,7 +76,7 @@ test("concatenated calls are one batch", () => {
     messages.map((message) => message.pinnedSlot),
     [undefined, undefined, 2n ** 63n + 1n],
   );
-  assert.deepEqual([messages[0]?.label, messages[0]?.minSolanaSlot], ["desk/é", 7n]);
+  assert.deepEqual([messages[0]?.label, messages[0]?.minSolanaSlot, messages[0]?.priority], ["desk/é", 7n, "high"]);
   assert.deepEqual(messages[2]?.action.value, {
     $typeName: "quorate.v1.Custom",
     strategy: "stop_loss",
@@ -131,6 +131,7 @@ test("an invalid field is named", () => {
     [{ action: { kind: "custom", strategy: "a", parameters: Buffer.alloc(20_000) } }, /request_too_large/],
     [{ label: "é".repeat(33) }, /label: expected at most 64 bytes of UTF-8/],
     [{ minSolanaSlot: -1 }, /minSolanaSlot: expected/],
+    [{ priority: "urgent" }, /priority: expected/],
     [{ dryRun: "false" }, /dryRun: expected true or false, got 'false'/],
     [{ action: { kind: "custom" } }, /strategy: expected a string/],
     [{ action: { kind: "custom", strategy: "a", addresses: ADDRESS } }, /addresses: expected an array/],

@@ -121,6 +121,7 @@ fn update_tokens(tokens: &mut TokenSet, grants: &[TokenGrant]) -> Result<Vec<(St
             ))
         })?;
         (record.scopes, record.max_requests_per_s) = (grant.scopes.clone(), grant.max_requests_per_s);
+        record.max_priority = grant.max_priority;
     }
     let new_grants = Vec::from_iter(grants.iter().filter(|grant| !tokens.list_names().contains(grant.name.as_str())));
     new_grants.into_iter().map(|grant| Ok((grant.name.clone(), tokens.issue_token(grant)?))).collect()

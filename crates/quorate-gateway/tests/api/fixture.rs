@@ -75,7 +75,7 @@ impl Fixture {
 
     /// Also restarts the gateway, which then knows the token.
     pub fn issue_token(&mut self, name: &str, scopes: &[Scope], max_requests_per_s: u32) -> Token {
-        let grant = TokenGrant { name: name.into(), scopes: scopes.into(), max_requests_per_s };
+        let grant = TokenGrant::new(name, scopes, max_requests_per_s);
         let token = self.tokens.issue_token(&grant).unwrap();
         self.restart(None).unwrap();
         token

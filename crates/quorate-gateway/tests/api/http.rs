@@ -218,7 +218,7 @@ async fn tokens_rotate_without_a_restart() {
     let get_configuration = async |fixture: &Fixture| fixture.get("/v1/status").await.1["configuration"].take();
     let first_hash = get_configuration(&fixture).await["tokens_hash"].take();
     fixture.tokens.records.clear();
-    let grant = TokenGrant { name: "new".into(), scopes: vec![Scope::Read], max_requests_per_s: 1_000 };
+    let grant = TokenGrant::new("new", [Scope::Read], 1_000);
     let new_token = fixture.tokens.issue_token(&grant).unwrap();
     fixture.apply_tokens();
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;

@@ -11,6 +11,7 @@ mod http;
 mod isolation;
 mod known_ids;
 mod outcomes;
+mod priorities;
 mod references;
 mod scripted_engine;
 mod sdk;

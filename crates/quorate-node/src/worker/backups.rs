@@ -109,7 +109,11 @@ mod tests {
     fn push_backup(backups: &mut HeldBackups<&'static str>, now_us: u64, client_id: u32, name: &'static str) {
         let key = if name == "known" { KNOWN_KEY } else { IntentKey([1; 16]) };
         let deadline_ms = if name == "expired" { 100 } else { 300 };
-        backups.push(now_us, 100, Backup { key, token: None, client_id, deadline_ms, waiter: name });
+        backups.push(
+            now_us,
+            100,
+            Backup { key, token: None, priority: Default::default(), client_id, deadline_ms, waiter: name },
+        );
     }
 
     /// Follows the timeouts, and returns each promoted backup's name and time.

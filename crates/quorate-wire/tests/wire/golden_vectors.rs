@@ -8,8 +8,8 @@ use quorate_rules::{
 };
 use quorate_types::{
     ActionHash, BlockTime, CapId, Charge, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome,
-    OutcomeDetails, OutcomeFilter, OutcomeStatus, RefusalReason, Request, RequestFlags, RequestMetadata, Signature,
-    TokenId,
+    OutcomeDetails, OutcomeFilter, OutcomeStatus, Priority, RefusalReason, Request, RequestFlags, RequestMetadata,
+    Signature, TokenId,
 };
 use quorate_wire::{
     AccountId, AccountPage, CatchUpReply, CatchUpRequest, Claim, ClaimedRange, CloseQuery, Coverage, EpochStatus,
@@ -73,7 +73,7 @@ fn create_outcome() -> Outcome {
 }
 
 fn create_request() -> Request {
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     Request {
         key: KEY,
         pinned_slot: 300,

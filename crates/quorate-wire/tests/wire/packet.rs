@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use quorate_rules::Incarnations;
-use quorate_types::{ExecutorSet, IntentKey, Request, RequestFlags};
+use quorate_types::{ExecutorSet, IntentKey, Priority, Request, RequestFlags};
 use quorate_wire::{Delivery, Frame, Heartbeat, Message, PacketCodec};
 
 use crate::golden_vectors::{encode_frame, list_frames};
@@ -193,7 +193,11 @@ fn generate_frame() -> impl Strategy<Value = Frame> {
     let fields = (any::<([u8; 16], u64, [bool; 3])>(), prop_oneof![0..2_u64, any::<u64>()], body);
     let request =
         fields.prop_map(|((key, deadline_ms, [is_ingress, is_slot_bound, is_dry_run]), pinned_slot, body)| {
-            let flags = RequestFlags { is_slot_bound, is_dry_run };
+            let flags = RequestFlags {
+                is_slot_bound,
+                is_dry_run,
+                priority: Priority::ALL[usize::from(key[1]) % Priority::COUNT],
+            };
             let request = Request {
                 key: IntentKey(key),
                 pinned_slot,

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use quorate_api::limits::DEFAULT_WINDOW_MS;
 use quorate_api::{parse_action_json, parse_intent_json};
-use quorate_client::Intent;
+use quorate_client::{Intent, Priority};
 
 use super::answer::print_answer;
 use super::client_arguments::ClientArguments;
@@ -26,7 +26,7 @@ pub struct Arguments {
     #[arg(long, value_name = "KIND", group = "source")]
     example: Option<quorate_testbed::ExampleKind>,
     /// A whole body of POST /v1/intents; /dev/stdin reads standard input.
-    #[arg(long, group = "source", conflicts_with_all = ["intent_id", "window_ms", "pinned_slot", "min_solana_slot", "label"])]
+    #[arg(long, group = "source", conflicts_with_all = ["intent_id", "window_ms", "pinned_slot", "min_solana_slot", "label", "priority"])]
     file: Option<PathBuf>,
     #[arg(long, default_value_t = DEFAULT_WINDOW_MS)]
     window_ms: u32,
@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Up to 64 bytes of text that the outcome keeps.
     #[arg(long)]
     label: Option<String>,
+    /// high, normal or low [default: normal, or the token's lower max_priority]
+    #[arg(long)]
+    priority: Option<Priority>,
     /// Executors vote and never send. The id stays unused.
     #[arg(long)]
     dry_run: bool,
@@ -67,6 +70,7 @@ impl Arguments {
             pinned_slot: self.pinned_slot,
             min_solana_slot: self.min_solana_slot,
             label: self.label.clone(),
+            priority: self.priority,
             is_dry_run: self.dry_run,
             ..intent
         })

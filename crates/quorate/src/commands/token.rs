@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use quorate_client::Priority;
 use quorate_config::{Scope, TokenGrant};
 
 use super::cluster_arguments::ClusterArguments;
@@ -28,6 +29,9 @@ enum Operation {
         /// The limit at each executor.
         #[arg(long, default_value_t = TokenGrant::get_default_rate())]
         max_requests_per_s: u32,
+        /// The highest priority that its intents may have: high, normal or low.
+        #[arg(long, default_value = "normal")]
+        max_priority: Priority,
     },
     /// Give a token a new secret, and keep its limits and their use. The previous secret works until it is revoked.
     Rotate { name: String },
@@ -38,15 +42,15 @@ enum Operation {
         #[arg(long)]
         previous: bool,
     },
-    /// Print each token's name, scopes and rate.
+    /// Print each token's name, scopes, rate and highest priority.
     List,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut cluster = arguments.cluster.open_directory()?;
     match arguments.operation {
-        Operation::Add { name, scopes, max_requests_per_s } => {
-            let path = cluster.add_token(&TokenGrant { name, scopes, max_requests_per_s })?;
+        Operation::Add { name, scopes, max_requests_per_s, max_priority } => {
+            let path = cluster.add_token(&TokenGrant { name, scopes, max_requests_per_s, max_priority })?;
             print_line(format_args!("Wrote {}; its directory belongs to the bot.\n{NEXT_STEP}", path.display()))?;
         }
         Operation::Rotate { name } => {
@@ -67,10 +71,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 let scopes: Vec<_> = record.scopes.iter().map(|scope| scope.to_name()).collect();
                 let note = if record.is_previous { " (previous secret)" } else { "" };
                 print_line(format_args!(
-                    "{:24} {:18} {} requests/s{note}",
+                    "{:24} {:18} {} requests/s, max_priority {}{note}",
                     record.name,
                     scopes.join(","),
-                    record.max_requests_per_s
+                    record.max_requests_per_s,
+                    record.max_priority.to_name()
                 ))?;
             }
         }

@@ -194,7 +194,7 @@ async fn outdated_copy_of_the_directory_lifts_no_limit_even_with_a_higher_versio
     edit_cluster_file(copy.path(), add_transfer_limit);
     assert_apply(copy.path(), &["--timeout-s=60"], 0, "in force");
     for name in ["first", "second"] {
-        let grant = TokenGrant { name: name.into(), scopes: vec![Scope::Read], max_requests_per_s: 1 };
+        let grant = TokenGrant::new(name, [Scope::Read], 1);
         cluster.open_directory().add_token(&grant).unwrap();
     }
     for executor in 0..EXECUTOR_COUNT {

@@ -61,6 +61,10 @@ def encode_submit(tag: int, intent: Intent, triggered_at_ms: int, default_pin_sl
         if not is_utf8(intent.label, MAX_LABEL_BYTES):
             raise create_field_error("label", intent.label, f"at most {MAX_LABEL_BYTES} bytes of UTF-8")
         message.label = intent.label
+    if intent.priority is not None:
+        if intent.priority not in ("high", "normal", "low"):
+            raise create_field_error("priority", intent.priority, '"high", "normal" or "low"')
+        message.priority = intent.priority
     message.dry_run = check_type("dry_run", intent.dry_run, bool)
     write_action(message, intent.action)
     if (byte_count := message.ByteSize()) > MAX_INTENT_BYTES:

@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
-from typing import Any
+from typing import Any, Literal
 
 from solders.instruction import Instruction
 from solders.pubkey import Pubkey
@@ -76,6 +76,8 @@ class Intent:
     """Up to 64 bytes of text that the outcome keeps."""
     min_solana_slot: int | None = None
     """The pin is a block at or after this Solana slot. It excludes a named pin."""
+    priority: Literal["high", "normal", "low"] | None = None
+    """At most the token's `max_priority`. Defaults to "normal", or to a lower `max_priority`."""
 
 
 def compute_intent_key(intent_id: str) -> str:

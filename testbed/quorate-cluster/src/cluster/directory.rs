@@ -8,6 +8,7 @@ use quorate_config::{
     ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, LedgerConfig, Scope, SolanaConfig, TokenGrant, Topology,
     initialize_cluster, write_toml,
 };
+use quorate_types::Priority;
 
 use super::ClusterOptions;
 use crate::network::NetworkLayout;
@@ -111,7 +112,8 @@ impl ClusterDirectory {
             plan.limits.allowed_programs = SolanaConfig::list_default_programs();
         }
         let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
-        let create_grant = |name| TokenGrant { name, scopes: Scope::ALL.into(), max_requests_per_s };
+        let create_grant =
+            |name| TokenGrant { name, scopes: Scope::ALL.into(), max_requests_per_s, max_priority: Priority::High };
         plan.tokens.extend(options.list_token_names().into_iter().map(create_grant));
         let cluster = initialize_cluster(&plan, self.get_root())?;
         if options.preloaded_intent_count > 0 {

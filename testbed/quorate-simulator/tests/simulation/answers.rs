@@ -1,11 +1,11 @@
 //! The right answer, and the right stored outcomes, in cases that once had wrong ones.
 
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
-use quorate_types::{Answer, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
+use quorate_types::{Answer, OutcomeStatus, Priority, RefusalReason, RequestFlags, TokenId};
 
 use crate::fixture::*;
 
-const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
 const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
 
 fn start_world_with_retention() -> World {
@@ -105,7 +105,10 @@ fn refusal_reaches_an_executor_that_was_cut_off_although_every_holder_restarted(
 fn reads_and_dry_runs_store_nothing() {
     let mut world = start_world(create_settings());
     let read = world.fire_trigger(&Trigger { flags: SLOT_BOUND, is_query: true, ..create_trigger(A) });
-    let dry_run = Trigger { flags: RequestFlags { is_slot_bound: false, is_dry_run: true }, ..create_trigger(A) };
+    let dry_run = Trigger {
+        flags: RequestFlags { is_slot_bound: false, is_dry_run: true, priority: Priority::Normal },
+        ..create_trigger(A)
+    };
     let certified = world.fire_trigger(&Trigger { intent_number: 1, ..dry_run });
     let refused = world.fire_trigger(&Trigger { intent_number: 2, action: ActionKind::HealthyLiquidation, ..dry_run });
     assert_eq!(await_outcome(&mut world, refused).status, to_refusal(RefusalReason::PositionHealthy));
@@ -138,7 +141,7 @@ fn settled_id_never_starts_and_a_started_id_is_not_cut_short() {
 #[test]
 fn refused_dry_runs_cause_no_rejection() {
     let mut world = start_world(create_settings());
-    let flags = RequestFlags { is_slot_bound: false, is_dry_run: true };
+    let flags = RequestFlags { is_slot_bound: false, is_dry_run: true, priority: Priority::Normal };
     let live = Trigger { token: Some(TokenId::from_name("bot")), ..create_trigger(A) };
     let dry_run = Trigger { flags, action: ActionKind::HealthyLiquidation, window_ms: 500, ..live };
     let mut keys = Vec::new();

@@ -6,7 +6,7 @@ use std::num::NonZeroU8;
 use quorate_simulator::{
     ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology,
 };
-use quorate_types::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
+use quorate_types::{Answer, ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags, TokenId};
 
 use crate::cap_claims::sum_transfers;
 use crate::cap_faults::{await_exact_usage, list_usage};
@@ -118,7 +118,7 @@ fn voter_that_overlooks_a_landing_until_the_end_of_the_retention_counts_it() {
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
     world.apply_fault(FaultKind::OmittedLandings.with_targets([B]));
     world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets([B]));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     let trigger = Trigger { flags, ..create_capped_trigger(0, A) };
     world.fire_trigger(&trigger);
     let has_voted =
@@ -140,7 +140,7 @@ fn request_that_exceeded_the_cap_does_not_count_after_a_restart_past_the_retenti
     let (retention_slots, slot_us) = (settings.lifetime_slots + 2, settings.slot_us);
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
     drop_messages(&mut world, &[B], &ALL);
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, B) });
     world.run_for(SECOND);
     world.apply_fault(FaultKind::Kill.with_targets([B]));
@@ -198,7 +198,7 @@ fn refusal_that_leaves_the_retention_during_a_recovery_refunds_its_charge() {
     let (retention_slots, slot_us) = (settings.lifetime_slots + 10, settings.slot_us);
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
     world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     let call = world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
     world.run_for(100 * MS);
     let outage = world.apply_fault(FaultKind::Kill.with_targets([B]));
@@ -242,7 +242,7 @@ fn voter_that_is_cut_off_for_the_whole_retention_keeps_only_the_units_of_a_landi
         world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
         drop_messages(&mut world, &ALL, &[A]);
         drop_messages(&mut world, &[A], if has_landed { &[] } else { &ALL });
-        let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+        let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
         world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
         world.run_for(10 * SECOND);
         assert_eq!(count_landings(&world), usize::from(has_landed));
@@ -281,7 +281,7 @@ fn voter_whose_blocks_trail_its_retention_watermark_counts_the_landing_that_they
         .apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets([A, B, C]));
     world.apply_fault(FaultKind::OmittedLandings.with_targets([B]));
     world.apply_fault(FaultKind::BlockLag { delay_us: 20 * SECOND }.with_targets([A, C]));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     world.fire_trigger(&Trigger { flags, is_abandoned: true, ..create_capped_trigger(0, A) });
     world.run_for(6 * SECOND);
     for (index, kind) in [(A, FaultKind::Kill), (C, FaultKind::Wipe), (B, FaultKind::Wipe)] {
@@ -307,7 +307,7 @@ fn voter_whose_node_omits_a_landing_counts_it_although_the_other_voter_has_lost_
         world.apply_fault(FaultKind::BlockLag { delay_us: block_lag_us }.with_targets([C]));
         let lag = world.apply_fault(FaultKind::BlockLag { delay_us: SECOND }.with_targets([B]));
         let losses = [drop_messages(&mut world, &[A, B], &[C]), drop_messages(&mut world, &[C], &[A])];
-        let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+        let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
         world.fire_trigger(&Trigger { flags, is_abandoned: true, ..create_capped_trigger(0, A) });
         world.run_for(100 * MS);
         assert_eq!(count_landings(&world), 1);

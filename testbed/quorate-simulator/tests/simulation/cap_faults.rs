@@ -1,7 +1,7 @@
 //! A cap holds, and its remainder stays usable, while quorums change and disks are lost.
 
 use quorate_simulator::{ChainSettings, FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
-use quorate_types::{ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_types::{ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags};
 
 use crate::cap_claims::{create_capped_trigger, start_capped_world, sum_transfers};
 use crate::fixture::*;
@@ -173,7 +173,7 @@ fn landing_reaches_every_sum_although_its_voters_have_crashed() {
 fn voter_that_was_cut_off_past_the_retention_drops_its_units_while_a_peer_is_down() {
     let mut world = start_capped_world(Settings { retention_slots: Some(10), ..create_settings() }, 9);
     let partition = world.apply_fault(PARTITION.with_targets([A]));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     (0..3).for_each(|number| _ = world.fire_trigger(&Trigger { flags, ..create_capped_trigger(&world, number, A) }));
     world.run_for(10 * SECOND);
     assert!(list_usage(&world)[A].1 > 0, "usage={:?}", list_usage(&world));

@@ -1,7 +1,7 @@
 //! A checkpoint passes no block with an outcome that the executor lacks.
 
 use quorate_simulator::{ActionKind, FaultKind, Pin, SECOND, Settings, Trigger, World};
-use quorate_types::{ExecutorIndex, RequestFlags, Slot};
+use quorate_types::{ExecutorIndex, Priority, RequestFlags, Slot};
 
 use crate::fixture::*;
 
@@ -78,7 +78,7 @@ fn known_issue_member_that_abstains_from_a_refusal_can_miss_it() {
         Settings { retention_slots: Some(20), archiving_executors: to_set(&[A, B, C, D]), ..create_settings() };
     let mut world = start_world(settings);
     world.run_for(20 * SECOND);
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     let call = world.fire_trigger(&Trigger { flags, settles: true, pin: Pin::Default(-40), ..create_trigger(A) });
     assert!(world.wait_until(TIMEOUT_US, |world| !get_intent(world).acceptances.is_empty()));
     drop_messages(&mut world, &[A, B, C, D], &[E]);

@@ -1,7 +1,7 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
 use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
-use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome, RequestFlags};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome, Priority, RequestFlags};
 use quorate_wire::Phase;
 
 use crate::fixture::*;
@@ -147,7 +147,7 @@ fn damage_expired_outcomes(count: u64, is_refusal: bool) -> (World, FaultId) {
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
     let outage = world.apply_fault(FaultKind::Kill.with_targets([D, E]));
     world.run_for(SECOND);
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     let failure = world.apply_fault(FaultKind::FailedSend { fraction: f64::from(is_refusal) }.with_targets(ALL));
     let triggers =
         Vec::from_iter((0..count).map(|intent_number| Trigger { intent_number, flags, ..create_trigger(A) }));
@@ -367,7 +367,7 @@ fn repair_continues_after_the_records_that_it_cannot_resolve() {
     let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
     let mut keys = Vec::new();
     for intent_number in 0..=20 {
-        let flags = RequestFlags { is_slot_bound: intent_number < 20, is_dry_run: false };
+        let flags = RequestFlags { is_slot_bound: intent_number < 20, is_dry_run: false, priority: Priority::Normal };
         let call = world.fire_trigger(&Trigger { intent_number, flags, ..create_trigger(A) });
         keys.push(await_outcome(&mut world, call).key);
     }

@@ -1,7 +1,7 @@
 //! Failures that operators of similar systems have reported.
 
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Scenario, Settings, Trigger};
-use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, Priority, RefusalReason, RequestFlags};
 use quorate_voting::Event;
 use rayon::prelude::*;
 
@@ -170,7 +170,7 @@ fn isolated_executor_answers_pending_also_for_a_slot_bound_id() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([A]));
     let plain = world.fire_trigger(&create_trigger(A));
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
     let slot_bound = world.fire_trigger(&Trigger { intent_number: 1, flags, ..create_trigger(A) });
     world.run_for(10 * SECOND);
     assert_eq!([plain, slot_bound].map(|call| world.get_result(call)), [None, None]);

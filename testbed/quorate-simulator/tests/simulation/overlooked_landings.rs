@@ -1,11 +1,11 @@
 //! An executor that does not see a landing in its blocks never causes a refusal.
 
 use quorate_simulator::{ActionKind, CallId, FaultId, FaultKind, MS, SECOND, Trigger, World};
-use quorate_types::{ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_types::{ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags};
 
 use crate::fixture::*;
 
-const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
 const RECEIPT_LOSS: FaultKind = FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 };
 
 fn cut_from_peers(world: &mut World, index: ExecutorIndex) -> FaultId {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Trigger};
 use quorate_types::{
-    ActionHash, Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason, RequestFlags, Signature,
+    ActionHash, Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, Priority, RefusalReason, RequestFlags,
+    Signature,
 };
 use quorate_voting::Shard;
 use quorate_wire::{Lookup, Message, Reply};
@@ -12,7 +13,7 @@ use quorate_wire::{Lookup, Message, Reply};
 use crate::fixture::*;
 use crate::lost_skip::StubNode;
 
-const DRY_RUN: RequestFlags = RequestFlags { is_slot_bound: false, is_dry_run: true };
+const DRY_RUN: RequestFlags = RequestFlags { is_slot_bound: false, is_dry_run: true, priority: Priority::Normal };
 const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
 
 fn create_landing(action_hash: Option<ActionHash>) -> Outcome {

@@ -1,7 +1,7 @@
 //! A retention that only some executors have.
 
 use quorate_simulator::{ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology};
-use quorate_types::{Answer, RequestFlags, TokenId};
+use quorate_types::{Answer, Priority, RequestFlags, TokenId};
 
 use crate::fixture::*;
 
@@ -108,7 +108,7 @@ fn executor_without_a_retention_copies_the_kept_refusals_before_it_adopts_the_fl
     assert_eq!(world.list_outcomes(E).len(), 1);
 }
 
-const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
 
 fn start_world_with_grace(retention_slots: u64) -> World {
     let mut world = start_world(Settings {
@@ -173,7 +173,7 @@ fn executor_that_was_isolated_past_the_retention_keeps_no_expired_landing() {
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
     let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
     for (intent_number, is_slot_bound) in [(0, true), (1, false)] {
-        let flags = RequestFlags { is_slot_bound, is_dry_run: false };
+        let flags = RequestFlags { is_slot_bound, is_dry_run: false, priority: Priority::Normal };
         let call = world.fire_trigger(&Trigger { intent_number, flags, ..create_trigger(A) });
         await_outcome(&mut world, call);
     }
@@ -181,7 +181,7 @@ fn executor_that_was_isolated_past_the_retention_keeps_no_expired_landing() {
     assert_eq!([A, E].map(|index| world.list_outcomes(index).len()), [1, 2]);
     // E sends its peers the landings for which clients wait.
     let calls = [(0, true), (1, false)].map(|(intent_number, is_slot_bound)| {
-        let flags = RequestFlags { is_slot_bound, is_dry_run: false };
+        let flags = RequestFlags { is_slot_bound, is_dry_run: false, priority: Priority::Normal };
         world.fire_trigger(&Trigger { intent_number, flags, is_query: true, ..create_trigger(E) })
     });
     world.run_for(100 * MS);
