@@ -29,13 +29,13 @@ fn datagrams_match_golden_vectors() {
     let cases = [
         (
             Datagram::Submission { sender_index: 3, tag, bytes: &[7, 8] },
-            format!("010103{tag_hex}02000708{}", repeat_hex(0, 1230)),
+            format!("010103{tag_hex}02000708{}", repeat_hex(0, 1234)),
         ),
         (
             Datagram::Receipts(receipts[..].into()),
             format!("010702{tag_hex}01020100000000090000000000{tag_hex}05000000000000090000000000"),
         ),
-        (Datagram::Probe { nonce: 1 }, format!("010501{}", repeat_hex(0, 1250))),
+        (Datagram::Probe { nonce: 1 }, format!("010501{}", repeat_hex(0, 1254))),
         (
             Datagram::ProbeReply { nonce: 1, hello },
             format!("01060100000000000000{}96000000000000000300000000000000200001", repeat_hex(9, 32)),
@@ -50,6 +50,20 @@ fn datagrams_match_golden_vectors() {
         assert_eq!(hex::encode(encode_datagram(&datagram)), expected_hex);
         assert_eq!(Datagram::decode(&hex::decode(expected_hex).unwrap()), Ok(datagram));
     }
+}
+
+#[test]
+fn send_stall_is_the_time_since_the_send_time_of_a_submission() {
+    let mut bytes =
+        encode_datagram(&Datagram::Submission { sender_index: 3, tag: IntentKey([1; 16]), bytes: &[7; 1232] });
+    assert_eq!(measure_send_stall_us(&bytes, 5_000_000), 0);
+    // The field wraps around 1 ms later.
+    let sent_ns = ((3 << 32) - 1000) * 1000;
+    set_send_time(&mut bytes, sent_ns);
+    assert!(matches!(Datagram::decode(&bytes), Ok(Datagram::Submission { bytes, .. }) if bytes == [7; 1232]));
+    assert_eq!(measure_send_stall_us(&bytes, sent_ns + 5_000_000), 5_000);
+    assert_eq!(measure_send_stall_us(&bytes, sent_ns - 5_000), 0);
+    assert_eq!(measure_send_stall_us(&bytes[1..], sent_ns + 5_000_000), 0);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use quorate_cluster::{ClusterOptions, ClusterPermit, LocalCluster};
 use quorate_config::Topology;
+use quorate_simulated_ledger::LedgerRecords;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -59,6 +60,11 @@ impl Fixture {
         command
     }
 
+    fn read_history(&self, path: &Path) -> Vec<Value> {
+        let lines = assert_success(self.create_command("check --print-history").arg(path).output().unwrap());
+        lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
     fn read_report(&self) -> Value {
         serde_json::from_slice(&std::fs::read(self.get_path("report.json")).unwrap()).unwrap()
     }
@@ -105,14 +111,25 @@ fn cluster_keeps_its_promises_on_a_ledger_that_behaves_like_a_real_chain() {
     let options =
         ["skipped-slot-percent=20", "abandoned-block-percent=25", "finality-slots=4", "failed-transaction-percent=30"];
     let mut command =
-        fixture.create_command("bench --workload workload.toml --report report.json --work-dir runs --rate 500");
+        fixture.create_command("bench --workload workload.toml --report report.json --work-dir runs --rate 500 --keep");
     assert_success(command.args(options.map(|option| format!("--ledger-argument=--{option}"))).output().unwrap());
 
     let report = fixture.read_report();
     assert_consistent_report(&report, 2_500.0);
-    // A transaction whose window lies inside an abandoned slot never lands, and no answer precedes finality.
+    // A transaction whose window lies inside an abandoned slot never lands.
     assert!(report["refusal_counts"]["ledger_timeout"].as_u64().is_some_and(|count| count > 0));
-    assert!(report["answer_latency_ms"]["p50"].as_f64().unwrap() > 4.0 * 400.0);
+
+    // No answer precedes the finality of its block.
+    let run_directory = std::fs::read_dir(fixture.get_path("runs")).unwrap().next().unwrap().unwrap().path();
+    let records = LedgerRecords::open(&run_directory.join("cluster/ledger")).unwrap();
+    let slot_end_times_ns = records.read_slot_end_times_ns().unwrap();
+    let attempts = fixture.read_history(&run_directory.join("load.history"));
+    let answers = Vec::from_iter(attempts.iter().filter(|attempt| attempt["status"] == "submitted"));
+    assert!(answers.len() as u64 >= report["submitted_count"].as_u64().unwrap());
+    for answer in answers {
+        let final_at_us = slot_end_times_ns[answer["slot"].as_u64().unwrap() as usize + 4] / 1000;
+        assert!(answer["answered_at_us"].as_u64().unwrap() >= final_at_us, "final_at_us={final_at_us}, {answer}");
+    }
 }
 
 #[test]
@@ -182,7 +199,8 @@ fn histories_of_three_generators_merge_into_one_report() {
     let cluster = LocalCluster::start(options).unwrap();
     cluster.wait_until_ready(Duration::from_secs(120)).unwrap();
     let description = cluster.get_description();
-    let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
+    // A generator fails unless it has connected by then.
+    let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 15;
     let generators =
         [("us-east", "grpc"), ("eu-central", "http"), ("ap-northeast", "http2")].map(|(region, protocol)| {
             let mut command = fixture.create_command(&format!(
@@ -219,8 +237,7 @@ fn histories_of_three_generators_merge_into_one_report() {
     assert_eq!(run_check("us-east.history eu-central.history").status.code(), Some(1));
     assert!(fixture.read_report()["violation_counts"]["unrequested_submission"].is_u64());
 
-    let lines = assert_success(fixture.create_command("check --print-history eu-central.history").output().unwrap());
-    let attempts: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let attempts = fixture.read_history(Path::new("eu-central.history"));
     assert!(attempts.iter().any(|attempt| attempt["purpose"] == "trigger" && attempt["status"] == "submitted"));
 }
 

@@ -108,8 +108,19 @@ fn main() -> anyhow::Result<()> {
     let arrivals = triggers.flat_map(|(index, (trigger, &(key, signature, digest)))| {
         let (attempt, verdicts) = (create_attempt(&trigger), [Verdict::Accepted, Verdict::Declined]);
         let (time_us, slot) = (attempt.scheduled_at_us + 160_000, attempt.content.pinned_slot + 1);
-        let create_arrival =
-            move |verdict| Ok(Arrival { key, time_us, sender: 0, verdict, slot, size_bytes: 1200, signature, digest });
+        let create_arrival = move |verdict| {
+            Ok(Arrival {
+                key,
+                time_us,
+                send_stall_us: 0,
+                sender: 0,
+                verdict,
+                slot,
+                size_bytes: 1200,
+                signature,
+                digest,
+            })
+        };
         verdicts.into_iter().take(1 + index % 2).map(create_arrival)
     });
     let slot_count = ORIGIN_SLOT as i64 + duration_s * 1_000_000 / GRID.slot_us + 2;

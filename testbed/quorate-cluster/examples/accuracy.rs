@@ -30,7 +30,7 @@ const REGION_DELAYS_US: [[u64; 3]; 3] = [[250, 40_000, 75_000], [40_000, 250, 11
 const LEDGER_DELAY_US: u64 = 1000;
 const CATCH_UP_DELAY_US: u64 = 115_000;
 const PEER_MESSAGE_BYTES: usize = 600;
-const LEDGER_MESSAGE_BYTES: usize = 1253;
+const LEDGER_MESSAGE_BYTES: usize = 1257;
 const CLIENT_MESSAGE_BYTES: usize = 200;
 const CLIENT_THREAD_COUNT: usize = 3;
 /// Lets the receivers start before the first message.

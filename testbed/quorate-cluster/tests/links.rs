@@ -8,9 +8,9 @@ use quorate_cluster::emulator::{
     Conditions, DroppedSubmission, Emulator, LedgerLink, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator,
     StreamLink, TrafficClass,
 };
-use quorate_ledger::get_unix_time_ns;
 use quorate_ledger::wire::{Datagram, Ping};
-use quorate_simulated_ledger::RelayBatch;
+use quorate_ledger::{LedgerAddresses, RemoteLedger, Submission, get_unix_time_ns};
+use quorate_simulated_ledger::{ArrivalTime, RelayBatch};
 use quorate_types::{Digest, IntentKey};
 
 const DELAY: Duration = Duration::from_millis(20);
@@ -216,13 +216,39 @@ fn submissions_reach_the_ledger_in_order_with_the_times_at_which_they_were_due()
     let due_times_ns: Vec<_> = (0..60).map(send_submission).collect();
     let mut index = 0;
     while index < due_times_ns.len() {
-        for (arrived_at_ns, bytes) in RelayBatch::decode(&receive_datagram(&network.ledger).0).unwrap() {
+        for (ArrivalTime { arrived_at_ns, .. }, bytes) in
+            RelayBatch::decode(&receive_datagram(&network.ledger).0).unwrap()
+        {
             assert_eq!(bytes, [index as u8; 1253]);
             assert!(due_times_ns[index].contains(&arrived_at_ns), "index={index}, arrived_at_ns={arrived_at_ns}");
             assert!(get_unix_time_ns() >= due_times_ns[index].start, "index={index}");
             index += 1;
         }
     }
+}
+
+#[test]
+fn stall_after_the_deadline_check_is_measured_and_the_send_time_precedes_the_check() {
+    let network = Network::start();
+    let addresses = LedgerAddresses { submission: network.ledger_relay, feed: network.ledger_relay };
+    let ledger = RemoteLedger::connect(addresses, 0).unwrap();
+    // Each reading of the deadline's clock takes 1 ms without a system call, as if the host had stopped the CPU.
+    let read_clock = || {
+        let started_at = Instant::now();
+        while started_at.elapsed() < Duration::from_millis(1) {}
+        0
+    };
+    let started_at = Instant::now();
+    ledger
+        .send_transactions(&[Submission { tag: IntentKey([9; 16]), bytes: b"bytes", deadline_us: 1 }; 2], &read_clock);
+    let mut stalls_us = Vec::new();
+    while stalls_us.len() < 2 {
+        let (payload, _) = receive_datagram(&network.ledger);
+        stalls_us.extend(RelayBatch::decode(&payload).unwrap().map(|(time, _)| u128::from(time.send_stall_us)));
+    }
+    // The first reading selects the submissions, and precedes the send time.
+    let expected_us = 1000..started_at.elapsed().as_micros() - 1000;
+    assert!(stalls_us.iter().all(|stall_us| expected_us.contains(stall_us)), "stalls_us={stalls_us:?}");
 }
 
 #[test]

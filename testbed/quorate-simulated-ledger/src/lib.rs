@@ -15,6 +15,6 @@ pub mod store;
 pub use chain::ChainOptions;
 pub use ledger::Ledger;
 pub use pipeline::committer::VerdictCounts;
-pub use relay::RelayBatch;
+pub use relay::{ArrivalTime, RelayBatch};
 pub use settings::LedgerSettings;
 pub use store::{Arrival, ArrivalReader, Genesis, LedgerRecords, RPC_SENDER_INDEX};

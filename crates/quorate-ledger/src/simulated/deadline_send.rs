@@ -8,6 +8,9 @@
 use std::io;
 use std::net::UdpSocket;
 
+use super::socket::get_monotonic_time_ns;
+use super::wire::set_send_time;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SendStatus {
     Sent,
@@ -23,19 +26,23 @@ pub(crate) fn is_send_atomic() -> bool {
     false
 }
 
-/// Writes `bytes` to the connected, non-blocking `socket` unless `clock()` exceeds `deadline_us`.
+/// Writes the submissions in `bytes` to the connected, non-blocking `socket` unless `clock()` exceeds `deadline_us`.
+/// Their send time is read inside the same restartable sequence.
 pub(crate) fn send_before_deadline(
     socket: &UdpSocket,
-    bytes: &[u8],
+    bytes: &mut [u8],
     deadline_us: u64,
     clock: &dyn Fn() -> u64,
 ) -> io::Result<SendStatus> {
-    let is_permitted = || clock() <= deadline_us;
+    let is_permitted = |bytes: &mut [u8]| {
+        set_send_time(bytes, get_monotonic_time_ns());
+        clock() <= deadline_us
+    };
     #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
     if let Some(area_offset) = *restartable_sequence::AREA_OFFSET {
         return restartable_sequence::send_if(area_offset, socket, bytes, is_permitted);
     }
-    if is_permitted() { socket.send(bytes).map(|_| SendStatus::Sent) } else { Ok(SendStatus::Expired) }
+    if is_permitted(bytes) { socket.send(bytes).map(|_| SendStatus::Sent) } else { Ok(SendStatus::Expired) }
 }
 
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
@@ -72,8 +79,8 @@ mod restartable_sequence {
     pub(super) fn send_if(
         area_offset: isize,
         socket: &UdpSocket,
-        bytes: &[u8],
-        is_permitted: impl Fn() -> bool,
+        bytes: &mut [u8],
+        is_permitted: impl Fn(&mut [u8]) -> bool,
     ) -> io::Result<SendStatus> {
         let field_offset = area_offset + DESCRIPTOR_FIELD_OFFSET;
         loop {
@@ -81,7 +88,7 @@ mod restartable_sequence {
             unsafe {
                 asm!("mov qword ptr fs:[{}], {}", in(reg) field_offset, in(reg) get_descriptor(), options(nostack))
             };
-            if !is_permitted() {
+            if !is_permitted(bytes) {
                 return Ok(SendStatus::Expired);
             }
             // SAFETY: the kernel only reads `bytes`, and `field_offset` is valid as above.
@@ -173,7 +180,7 @@ mod restartable_sequence {
                     unsafe { libc::pthread_kill(thread_id, libc::SIGUSR1) };
                 });
                 // The first check passes, but a signal arrives before it returns. The second finds the deadline passed.
-                send_if(AREA_OFFSET.expect("glibc registers rseq"), &sender, b"late", || {
+                send_if(AREA_OFFSET.expect("glibc registers rseq"), &sender, &mut [0], |_| {
                     is_checking.store(true, Ordering::SeqCst);
                     while !IS_SIGNALED.load(Ordering::SeqCst) {
                         std::hint::spin_loop();

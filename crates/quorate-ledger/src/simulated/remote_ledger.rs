@@ -160,7 +160,7 @@ impl RemoteLedger {
     }
 
     /// Changes to one fragmentable datagram per system call if `error` shows that the route cannot carry segments, as
-    /// over IPsec or below an MTU of 1,301. Returns whether it does.
+    /// over IPsec or below an MTU of 1,305. Returns whether it does.
     fn disable_segmentation(&self, error: &io::Error) -> bool {
         if !matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE)) {
             return false;

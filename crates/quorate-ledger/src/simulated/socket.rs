@@ -17,6 +17,13 @@ pub fn get_unix_time_ns() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_nanos() as u64)
 }
 
+pub(crate) fn get_monotonic_time_ns() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is a valid output, and every Linux has this clock.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
 /// Reusable memory for [`DatagramSocket::receive_datagrams`].
 pub struct ReceiveBuffers(Vec<u8>);
 

@@ -15,12 +15,17 @@ const RESUME_MARGIN_US: i64 = 100_000;
 /// larger number of late sends after one pause comes from a queue.
 pub(crate) const MAX_PAUSED_SEND_COUNT: usize = 1024;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Timeliness {
     InTime,
     /// The deadline had not passed when this pause began, and the send came at its end.
     Paused {
         fault_index: usize,
+        lateness_us: i64,
+    },
+    /// The system call began in time, and the kernel or the hypervisor held it for this interval.
+    Stalled {
+        call: Interval,
         lateness_us: i64,
     },
     Late {
@@ -86,6 +91,10 @@ impl SentCopy<'_> {
         let latest_send_us = self.get_latest_send_us();
         let sent_at_us = latest_send_us - self.find_injected_delay_us();
         let (sender, lateness_us) = (usize::from(self.arrival.sender), sent_at_us - self.deadline_us);
+        let call = Interval { start_us: sent_at_us - i64::from(self.arrival.send_stall_us), end_us: sent_at_us };
+        if self.is_in_time(call.start_us) && call.start_us >= self.requested_at_us {
+            return Timeliness::Stalled { call, lateness_us };
+        }
         let mut pauses =
             self.index.faults.iter().filter(|fault| fault.kind == FaultKind::Pause && fault.targets.contains(sender));
         let interrupting_pause = pauses.find(|pause| {

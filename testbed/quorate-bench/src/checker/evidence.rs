@@ -24,6 +24,8 @@ pub enum Verdict {
 pub struct Arrival {
     pub key: IntentKey,
     pub time_us: i64,
+    /// The time from the start of the sender's system call to the start of the link, or zero if it is short or unknown.
+    pub send_stall_us: u32,
     /// An executor index.
     pub sender: u8,
     pub verdict: Verdict,
@@ -67,7 +69,7 @@ fn take_array<const N: usize>(input: &mut &[u8]) -> [u8; N] {
 }
 
 impl PartitionRecord for Arrival {
-    const BYTES: usize = 114;
+    const BYTES: usize = 118;
 
     fn get_key(&self) -> IntentKey {
         self.key
@@ -80,6 +82,7 @@ impl PartitionRecord for Arrival {
     fn encode(&self, output: &mut Vec<u8>) {
         output.put_slice(&self.key.0);
         output.put_i64_le(self.time_us);
+        output.put_u32_le(self.send_stall_us);
         output.put_slice(&[self.sender, self.verdict as u8]);
         output.put_uint_le(self.slot, 6);
         output.put_u16_le(self.size_bytes);
@@ -91,6 +94,7 @@ impl PartitionRecord for Arrival {
         Some(Self {
             key: IntentKey(take_array(&mut input)),
             time_us: input.get_i64_le(),
+            send_stall_us: input.get_u32_le(),
             sender: input.get_u8(),
             verdict: *[Verdict::Accepted, Verdict::Declined, Verdict::Invalid, Verdict::Dropped]
                 .get(usize::from(input.get_u8()))?,

@@ -258,6 +258,9 @@ impl Intent<'_> {
             Timeliness::Paused { fault_index, lateness_us } => {
                 findings.add_paused_sends((fault_index, arrival.sender), 1, build_violation(lateness_us));
             }
+            Timeliness::Stalled { call, lateness_us } => {
+                findings.stalled_calls.add_copy(arrival.sender, call, build_violation(lateness_us));
+            }
             Timeliness::Late { lateness_us } => findings.add_violation(build_violation(lateness_us)),
         }
     }

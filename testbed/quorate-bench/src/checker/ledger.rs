@@ -60,6 +60,7 @@ fn convert_arrival(arrival: quorate_simulated_ledger::Arrival, record_payer: &Ad
         // Bytes without an intent address belong to no intent, which makes them an unrequested submission.
         key: arrival.intent_key.unwrap_or(IntentKey(arrival.digest.0)),
         time_us: (arrival.arrived_at_ns / 1000) as i64,
+        send_stall_us: arrival.send_stall_us,
         sender: arrival.sender_index,
         verdict: match arrival.verdict {
             LedgerVerdict::Accepted { .. } => Verdict::Accepted,

@@ -1,7 +1,7 @@
 //! The history checker: judges every intent of a run, and computes the run's figures.
 //!
-//! Its evidence is the clients' histories, the ledger's records and the timeline of faults. It uses nothing that an
-//! executor says about itself.
+//! Its evidence is the clients' histories, the ledger's records and the timeline of faults. Of what an executor says
+//! about itself, it uses only the time at which a send's system call began.
 
 mod availability;
 mod caps;
@@ -17,6 +17,7 @@ mod partition;
 mod report;
 mod run;
 mod signatures;
+mod stalls;
 mod statistics;
 mod summary;
 mod timeline;

@@ -45,6 +45,8 @@ pub struct CheckReport {
     pub late_landing_count: u64,
     /// Late sends that a pause interrupted after the deadline check. Up to 1,024 are no violation.
     pub paused_send_count: u64,
+    /// Sends whose system call began in time, and which the kernel or the hypervisor held past the deadline.
+    pub stalled_send_count: u64,
     pub dropped_send_count: u64,
     pub corrupt_submission_count: u64,
     pub foreign_intent_count: u64,
@@ -60,6 +62,7 @@ pub struct CheckReport {
     pub kinds: IndexMap<&'static str, KindReport>,
     pub ledger_copies_per_intent: f64,
     pub mean_transaction_bytes: f64,
+    /// How far the pins trail the ledger's newest slot at the time of their calls.
     pub pin_age_slots: f64,
     /// By generator region. Empty if the generator shared the ledger's clock.
     pub clocks: BTreeMap<String, ClockSummary>,
@@ -145,7 +148,8 @@ impl CheckReport {
         origin_us: i64,
     ) -> Self {
         let (workload, topology) = (&run.header.workload, run.get_topology());
-        let paused_send_count = findings.resolve_paused_sends();
+        let (paused_send_count, stalled_send_count) =
+            (findings.resolve_paused_sends(), findings.resolve_stalled_sends());
         let latency = merge_distributions(&figures.region_latencies);
         let intent_count = latency.get_count();
         let seconds = build_seconds(run, table, origin_us);
@@ -185,6 +189,7 @@ impl CheckReport {
             violations: findings.violations.into_values().flat_map(|(_, listed)| listed).collect(),
             late_landing_count: findings.late_landing_count,
             paused_send_count,
+            stalled_send_count,
             dropped_send_count: figures.dropped_send_count,
             corrupt_submission_count: findings.corrupt_submission_count,
             foreign_intent_count: findings.foreign_intent_count,

@@ -126,6 +126,7 @@ pub fn check_arrivals(
         key: dropped.key,
         time_us: (dropped.sent_at_ns / 1000) as i64
             + delays.ledger_us.get(usize::from(dropped.sender_index)).unwrap_or(&0),
+        send_stall_us: dropped.send_stall_us,
         sender: dropped.sender_index,
         verdict: Verdict::Dropped,
         slot: 0,

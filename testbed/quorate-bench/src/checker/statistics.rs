@@ -9,6 +9,7 @@ use crate::checker::deadline::MAX_PAUSED_SEND_COUNT;
 use crate::checker::evidence::{Observation, Verdict};
 use crate::checker::intent::Intent;
 use crate::checker::latency::LatencyDistribution;
+use crate::checker::stalls::StalledCalls;
 use crate::checker::timeline::Interval;
 use crate::checker::violation::{Violation, ViolationKind};
 use crate::load::history::{Purpose, Response};
@@ -27,6 +28,7 @@ pub(crate) struct Findings {
     /// By kind, the count and the first violations by id, which do not depend on the order of checking.
     pub violations: BTreeMap<ViolationKind, (u64, BTreeSet<Violation>)>,
     paused_sends: BTreeMap<PauseKey, (usize, Violation)>,
+    pub stalled_calls: StalledCalls,
     /// It leaves out the warm-up.
     pub late_landing_count: u64,
     pub corrupt_submission_count: u64,
@@ -58,10 +60,18 @@ impl Findings {
             .paused_sends
             .into_iter()
             .for_each(|(pause, (count, example))| self.add_paused_sends(pause, count, example));
+        self.stalled_calls.merge(other.stalled_calls);
         self.late_landing_count += other.late_landing_count;
         self.corrupt_submission_count += other.corrupt_submission_count;
         self.foreign_intent_count += other.foreign_intent_count;
         self.preloaded_checked_count += other.preloaded_checked_count;
+    }
+
+    /// Returns the number of sends that stalled in a system call, and turns those that were queued into violations.
+    pub fn resolve_stalled_sends(&mut self) -> u64 {
+        let (stalled_count, queued) = std::mem::take(&mut self.stalled_calls).resolve_calls();
+        queued.into_iter().for_each(|(count, example)| self.add_violations(example.kind, count, [example]));
+        stalled_count
     }
 
     /// Returns the number of sends that a pause interrupted, and turns those that must have been queued into violations.
@@ -156,7 +166,7 @@ impl Figures {
                 self.arrival_bytes += u64::from(arrival.size_bytes);
             }
         }
-        let newest_slot = intent.run.expected.find_newest_slot(start_us);
+        let newest_slot = intent.run.expected.find_newest_slot(start_us + i64::from(trigger.attempt.lag_us));
         self.pin_age_sum_slots += newest_slot as i64 - trigger.attempt.content.pinned_slot as i64;
         self.region_latencies[region_index].record(latency_us);
         self.region_answer_latencies[region_index]

@@ -108,6 +108,7 @@ impl Summary<'_> {
             ("late landings", report.late_landing_count),
             ("sends that the emulator dropped, also checked", report.dropped_send_count),
             ("sends interrupted by a pause", report.paused_send_count),
+            ("sends that stalled in their system call", report.stalled_send_count),
             ("transactions built from corrupt prices", report.corrupt_submission_count),
             ("intents on the ledger that no history has", report.foreign_intent_count),
             ("incomplete histories", report.incomplete_history_count as u64),

@@ -39,7 +39,6 @@ const LEDGER_ARGUMENTS: [&str; 2] = ["--body-limit-bytes=0", "--verify-signature
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// After the load, an executor gets one more second to become ready for this many intents that it may have to copy.
 const MIN_REFILL_RATE: f64 = 100_000.0;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets the bots measure their round trips and the threads start before the first trigger.
 const START_DELAY_US: i64 = 200_000;
 
@@ -228,12 +227,8 @@ fn create_cluster_options(
 }
 
 fn wait_until_ready(cluster: &LocalCluster, timeout: Duration, is_cancelled: &AtomicBool) -> anyhow::Result<()> {
-    let start = Instant::now();
-    while !cluster.is_ready()? && start.elapsed() < timeout {
-        ensure!(!is_cancelled.load(Ordering::Relaxed), "interrupted");
-        std::thread::sleep(POLL_INTERVAL);
-    }
-    cluster.wait_until_ready(Duration::ZERO)
+    ensure!(cluster.wait_until_ready_or(timeout, || is_cancelled.load(Ordering::Relaxed))?, "interrupted");
+    Ok(())
 }
 
 /// Returns the first slot boundary from `time_us`. With the origin on a boundary, the seed alone fixes the bursts.

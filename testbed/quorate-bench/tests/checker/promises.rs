@@ -79,6 +79,32 @@ fn late_send_is_reported_beyond_the_link_delay_and_the_margin() {
 }
 
 #[test]
+fn send_is_judged_by_the_start_of_its_system_call() {
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1342.9);
+    scenario.arrivals[0].send_stall_us = 40_000;
+    let report = scenario.assert_violations(&[]);
+    assert_eq!((report.stalled_send_count, report.late_landing_count), (1, 1));
+    // The call began after the deadline, or before the request.
+    for send_stall_us in [39_800, 400_000] {
+        scenario.arrivals[0].send_stall_us = send_stall_us;
+        scenario.assert_violations(&[LateSend]);
+    }
+}
+
+#[test]
+fn more_overlapping_stalls_than_threads_are_a_queue() {
+    for (interval_ms, expected) in [(1.0, &[LateSend][..]), (50.0, &[])] {
+        let mut scenario = Scenario::new();
+        for number in 0..17 {
+            let time_ms = 1000.0 + number as f64 * interval_ms;
+            scenario.add_landing(create_trigger(number, US_EAST, time_ms), EU_CENTRAL_1, time_ms + 320.0);
+            scenario.arrivals[number as usize].send_stall_us = 40_000 + number as u32;
+        }
+        assert_eq!(scenario.assert_violations(expected).stalled_send_count, 17 - expected.len() as u64);
+    }
+}
+
+#[test]
 fn injected_delay_excuses_only_its_own_length() {
     for (delay_ms, end_ms, expected) in
         [(500.0, 1400.0, &[][..]), (400.0, 1400.0, &[LateSend]), (500.0, 1100.0, &[LateSend])]

@@ -107,6 +107,7 @@ impl Scenario {
         Arrival {
             key: IntentKey::from_intent_id(&self.header.to_intent_id(attempt)),
             time_us: to_unix_us(time_ms),
+            send_stall_us: 0,
             sender,
             verdict: Verdict::Accepted,
             slot: attempt.content.pinned_slot + 1,
@@ -170,9 +171,16 @@ impl Scenario {
         let builder = self.builder.get_message_builder().clone();
         let (dropped_path, mut bytes) =
             (directory.path().join("dropped"), DroppedSubmission::get_file_header().to_vec());
-        for &Arrival { key, time_us, sender, signature, digest, .. } in &self.dropped {
-            DroppedSubmission { sent_at_ns: time_us as u64 * 1000, sender_index: sender, key, digest, signature }
-                .encode(&mut bytes);
+        for &Arrival { key, time_us, send_stall_us, sender, signature, digest, .. } in &self.dropped {
+            DroppedSubmission {
+                sent_at_ns: time_us as u64 * 1000,
+                send_stall_us,
+                sender_index: sender,
+                key,
+                digest,
+                signature,
+            }
+            .encode(&mut bytes);
         }
         std::fs::write(&dropped_path, bytes).unwrap();
         let options = CheckOptions {

@@ -12,16 +12,19 @@ use quorate_transaction::parse_transaction;
 use quorate_types::{Digest, IntentKey, Signature};
 
 use crate::emulator::clock::ClockReading;
+use crate::emulator::ledger_traffic::find_send_stall_us;
 
 /// The format's name and version.
-const FILE_HEADER: &[u8; 8] = b"QRTDROP1";
-const RECORD_BYTES: usize = 105;
+const FILE_HEADER: &[u8; 8] = b"QRTDROP2";
+const RECORD_BYTES: usize = 109;
 
 /// A submission that never reached the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DroppedSubmission {
     /// The Unix time at which the kernel received it from the sender.
     pub sent_at_ns: u64,
+    /// For how long the sender's system call stalled before that.
+    pub send_stall_us: u32,
     pub sender_index: u8,
     /// From the transaction, or else from the datagram's tag.
     pub key: IntentKey,
@@ -38,22 +41,23 @@ impl DroppedSubmission {
 
     pub fn encode(&self, output: &mut Vec<u8>) {
         output.put_u64_le(self.sent_at_ns);
+        output.put_u32_le(self.send_stall_us);
         output.put_u8(self.sender_index);
         [&self.key.0[..], &self.digest.0, &self.signature.0].iter().for_each(|field| output.put_slice(field));
     }
 
     fn decode(mut input: &[u8]) -> Self {
-        let (sent_at_ns, sender_index) = (input.get_u64_le(), input.get_u8());
+        let (sent_at_ns, send_stall_us, sender_index) = (input.get_u64_le(), input.get_u32_le(), input.get_u8());
         let (mut key, mut digest, mut signature) = (IntentKey([0; 16]), Digest([0; 16]), Signature([0; 64]));
         [&mut key.0[..], &mut digest.0, &mut signature.0].into_iter().for_each(|field| input.copy_to_slice(field));
-        Self { sent_at_ns, sender_index, key, digest, signature }
+        Self { sent_at_ns, send_stall_us, sender_index, key, digest, signature }
     }
 
     pub fn read_file(path: &Path) -> Result<impl Iterator<Item = Result<Self>> + use<>> {
         let mut input = BufReader::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?);
         let mut header = [0; FILE_HEADER.len()];
         let has_header = input.read_exact(&mut header).is_ok() && header == *FILE_HEADER;
-        ensure!(has_header, "{} is not a file of dropped submissions of version 1", path.display());
+        ensure!(has_header, "{} is not a file of dropped submissions of version 2", path.display());
         let mut read_record = move || {
             if input.fill_buf()?.is_empty() {
                 return Ok(None);
@@ -91,6 +95,7 @@ impl DropLog {
         }
         let dropped = DroppedSubmission {
             sent_at_ns: ClockReading::read_clocks().to_unix_ns(arrival_ns),
+            send_stall_us: find_send_stall_us(datagram, arrival_ns),
             sender_index,
             key: transaction.as_ref().and_then(|transaction| transaction.get_intent_key()).unwrap_or(tag),
             digest: Digest::from_transaction(bytes),

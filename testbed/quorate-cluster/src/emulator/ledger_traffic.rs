@@ -1,8 +1,16 @@
-//! The two places where the emulator looks inside the ledger's messages.
+//! The places where the emulator looks inside the ledger's messages.
 
 use bytes::Bytes;
-use quorate_ledger::wire::{Datagram, FRAME_HEADER_BYTES, FeedFrame, get_frame_length};
+use quorate_ledger::wire::{Datagram, FRAME_HEADER_BYTES, FeedFrame, get_frame_length, measure_send_stall_us};
 use quorate_simulated_ledger::market::corrupt_prices;
+
+/// A shorter stall is within the checker's margin, and is not worth four bytes in the ledger's log.
+const MIN_SEND_STALL_US: u32 = 500;
+
+/// Returns for how long the system call stalled that sent `datagram`, or zero if that was short or is unknown.
+pub fn find_send_stall_us(datagram: &[u8], arrival_ns: u64) -> u32 {
+    Some(measure_send_stall_us(datagram, arrival_ns)).filter(|&stall_us| stall_us >= MIN_SEND_STALL_US).unwrap_or(0)
+}
 
 /// Returns whether `bytes` starts with a ping, a pong or a probe's reply, which faults on submissions and receipts spare.
 pub fn is_probe(bytes: &[u8]) -> bool {

@@ -27,6 +27,7 @@ use quorate_transaction::{Hash, MAX_TRANSACTION_BYTES};
 use quorate_types::IntentKey;
 use tokio::sync::oneshot;
 
+use crate::ArrivalTime;
 use crate::store::Arrival;
 
 /// The most submissions that are verified together. The cost per signature barely falls beyond it.
@@ -42,7 +43,7 @@ pub enum ReplyTarget {
 
 pub struct BatchEntry {
     pub byte_range: Range<usize>,
-    pub arrived_at_ns: u64,
+    pub time: ArrivalTime,
     pub sender_index: u8,
     pub reply_target: ReplyTarget,
 }
@@ -65,10 +66,10 @@ impl Batch {
         self.entries.len() >= MAX_BATCH_SIZE || self.bytes.len() >= MAX_BATCH_SIZE * MAX_TRANSACTION_BYTES
     }
 
-    pub fn push_submission(&mut self, bytes: &[u8], arrived_at_ns: u64, sender_index: u8, reply_target: ReplyTarget) {
+    pub fn push_submission(&mut self, bytes: &[u8], time: ArrivalTime, sender_index: u8, reply_target: ReplyTarget) {
         let byte_range = self.bytes.len()..self.bytes.len() + bytes.len();
         self.bytes.extend_from_slice(bytes);
-        self.entries.push(BatchEntry { byte_range, arrived_at_ns, sender_index, reply_target });
+        self.entries.push(BatchEntry { byte_range, time, sender_index, reply_target });
     }
 }
 

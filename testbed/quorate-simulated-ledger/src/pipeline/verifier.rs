@@ -68,7 +68,8 @@ fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Ve
         let bytes = &batch.bytes[entry.byte_range.clone()];
         let digest = Digest::from_transaction(bytes);
         let mut arrival = Arrival {
-            arrived_at_ns: entry.arrived_at_ns,
+            arrived_at_ns: entry.time.arrived_at_ns,
+            send_stall_us: entry.time.send_stall_us,
             sender_index: entry.sender_index,
             size_bytes: bytes.len() as u16,
             digest,
@@ -183,7 +184,7 @@ mod tests {
     fn check_transactions(transactions: &[&[u8]], cache: &VerifiedDigests) -> (Vec<bool>, usize) {
         let mut batch = Batch::default();
         for bytes in transactions {
-            batch.push_submission(bytes, 0, 0, ReplyTarget::Rpc(tokio::sync::oneshot::channel().0));
+            batch.push_submission(bytes, Default::default(), 0, ReplyTarget::Rpc(tokio::sync::oneshot::channel().0));
         }
         let (submissions, verified_count) = check_batch(&batch, Some(cache));
         (submissions.iter().map(|submission| submission.blockhash.is_some()).collect(), verified_count)

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use super::RpcResult;
 use super::error::{self, RpcError};
 use super::parameters::{Encoding, Parameters, format_base58};
+use crate::ArrivalTime;
 use crate::ledger::LedgerView;
 use crate::pipeline::{Batch, BatchSender, ReplyTarget};
 use crate::store::RPC_SENDER_INDEX;
@@ -24,7 +25,12 @@ pub async fn send_transaction(view: &LedgerView, batch_sender: &BatchSender, par
 
     let (verdict_sender, verdict_receiver) = oneshot::channel();
     let mut batch = Batch::default();
-    batch.push_submission(&bytes, arrived_at_ns, RPC_SENDER_INDEX, ReplyTarget::Rpc(verdict_sender));
+    batch.push_submission(
+        &bytes,
+        ArrivalTime { arrived_at_ns, send_stall_us: 0 },
+        RPC_SENDER_INDEX,
+        ReplyTarget::Rpc(verdict_sender),
+    );
     tokio::task::block_in_place(|| batch_sender.send_batch(batch));
     let verdict = verdict_receiver.await.map_err(|_| RpcError::new(error::NODE_UNHEALTHY, "Node is unhealthy"))?;
 

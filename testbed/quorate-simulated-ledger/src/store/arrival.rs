@@ -15,6 +15,7 @@ const REFERENCE_SLOT_FLAG: u8 = 4;
 const FEE_FLAG: u8 = 8;
 const COSIGNERS_FLAG: u8 = 16;
 const RECORD_FLAG: u8 = 32;
+const SEND_STALL_FLAG: u8 = 64;
 const SLOT_BYTES: usize = 6;
 
 /// One submission, accepted or not. `signature` and `fee_payer` are zero if the transaction did not parse.
@@ -22,6 +23,8 @@ const SLOT_BYTES: usize = 6;
 pub struct Arrival {
     /// The Unix time at which the kernel received the datagram, before any queue.
     pub arrived_at_ns: u64,
+    /// The time for which the sender's system call stalled, if the emulator measured a long one, and otherwise zero.
+    pub send_stall_us: u32,
     pub sender_index: u8,
     pub size_bytes: u16,
     pub digest: Digest,
@@ -57,7 +60,7 @@ impl Arrival {
 
     /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
     /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), intent key (16), reference slot (6),
-    /// fee (8), number of cosigners (1) and their addresses (32 each), and the epoch record.
+    /// fee (8), number of cosigners (1) and their addresses (32 each), the epoch record, and the send stall (4).
     pub(super) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
         let has_fee_payer = self.fee_payer != *previous_fee_payer;
         output.put_u8(
@@ -66,7 +69,8 @@ impl Arrival {
                 + u8::from(self.reference_slot.is_some()) * REFERENCE_SLOT_FLAG
                 + u8::from(self.fee_lamports.is_some()) * FEE_FLAG
                 + u8::from(!self.cosigners.is_empty()) * COSIGNERS_FLAG
-                + u8::from(self.record.is_some()) * RECORD_FLAG,
+                + u8::from(self.record.is_some()) * RECORD_FLAG
+                + u8::from(self.send_stall_us > 0) * SEND_STALL_FLAG,
         );
         output.put_u8(self.sender_index);
         output.put_u64_le(self.arrived_at_ns);
@@ -93,6 +97,9 @@ impl Arrival {
         if let Some(record) = &self.record {
             encode_record(record, output);
         }
+        if self.send_stall_us > 0 {
+            output.put_u32_le(self.send_stall_us);
+        }
     }
 
     pub(super) fn decode(input: &mut &[u8], previous_fee_payer: &Address) -> Result<Self, DecodeError> {
@@ -117,6 +124,7 @@ impl Arrival {
                 .map(|_| take_array(input).map(Address::new_from_array))
                 .collect::<Result<_, _>>()?,
             record: (flags & RECORD_FLAG != 0).then(|| decode_record(input).map(Box::new)).transpose()?,
+            send_stall_us: if flags & SEND_STALL_FLAG == 0 { 0 } else { input.try_get_u32_le()? },
         })
     }
 }

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 fn create_arrival() -> Arrival {
     Arrival {
         arrived_at_ns: 1,
+        send_stall_us: 0,
         sender_index: 2,
         size_bytes: 3,
         digest: Digest([4; 16]),
@@ -69,6 +70,7 @@ fn log_frames_round_trip_and_any_damage_is_detected() {
     for _ in 0..3000 {
         let arrivals = (0..rng.random_range(0..6)).map(|_| Arrival {
             arrived_at_ns: rng.random(),
+            send_stall_us: rng.random_range(0..3),
             signature: Signature(rng.random()),
             fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
             cosigners: (0..rng.random_range(0..3)).map(|_| Address::new_from_array(rng.random())).collect(),

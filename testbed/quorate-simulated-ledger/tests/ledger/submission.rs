@@ -19,13 +19,14 @@ fn relayed_copies_are_judged_in_the_order_of_their_arrival_times() {
     for (sender_index, arrived_at_ns) in [(1, 2000), (2, 1000)] {
         let mut datagram = Vec::new();
         Datagram::Submission { sender_index, tag: create_key(0), bytes: &transaction }.encode(&mut datagram);
-        batch.push_datagram(arrived_at_ns, &datagram);
+        batch.push_datagram(quorate_simulated_ledger::ArrivalTime { arrived_at_ns, send_stall_us: 700 }, &datagram);
     }
     let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket.send_to(batch.as_bytes(), fixture.ledger.get_addresses().submission).unwrap();
     socket.recv(&mut [0; 2048]).unwrap();
     let arrivals = LedgerRecords::open(fixture.directory.path()).unwrap().read_arrivals().unwrap().map(Result::unwrap);
+    let arrivals = arrivals.inspect(|arrival| assert_eq!(arrival.send_stall_us, 700));
     let arrivals = arrivals.map(|arrival| (arrival.sender_index, arrival.arrived_at_ns, arrival.verdict.is_accepted()));
     assert_eq!(arrivals.collect::<Vec<_>>(), [(2, 1000, true), (1, 2000, false)]);
 }

@@ -2,7 +2,7 @@
 //!
 //! | kind | fields after the kind (bytes) |
 //! | --- | --- |
-//! | 1 submission | sender index (1), tag (16), length (2), transaction, zeros up to [`SUBMISSION_BYTES`] |
+//! | 1 submission | sender index (1), tag (16), length (2), transaction, zeros up to its size limit, send time (4) |
 //! | 3 ping | nonce (8), sender's time (8), zeros (16), so that the pong is no larger |
 //! | 4 pong | the ping's nonce and time (16), newest slot (8), ledger's Unix time in nanoseconds (8) |
 //! | 5 probe | nonce (8), zeros up to [`SUBMISSION_BYTES`] |
@@ -18,7 +18,7 @@ use quorate_types::{IntentKey, Slot};
 use super::{DecodeError, Hello, Verdict, WIRE_VERSION, take_array, take_kind, take_slice};
 
 /// The size of a submission datagram. Segmentation offload requires equal sizes.
-pub const SUBMISSION_BYTES: usize = 21 + MAX_TRANSACTION_BYTES;
+pub const SUBMISSION_BYTES: usize = 21 + MAX_TRANSACTION_BYTES + SEND_TIME_BYTES;
 /// The most receipts in one datagram, which is then no larger than a submission.
 pub const MAX_RECEIPT_COUNT: usize = (SUBMISSION_BYTES - 3) / (16 + Verdict::ENCODED_BYTES + TIME_BYTES);
 
@@ -29,6 +29,8 @@ const PROBE_KIND: u8 = 5;
 const PROBE_REPLY_KIND: u8 = 6;
 const RECEIPTS_KIND: u8 = 7;
 const TIME_BYTES: usize = 6;
+/// The low bits of the sender's `CLOCK_MONOTONIC` in microseconds, or zero for an unknown time.
+const SEND_TIME_BYTES: usize = 4;
 const PROBE_PADDING_BYTES: usize = SUBMISSION_BYTES - 10;
 const PING_PADDING_BYTES: usize = 16;
 
@@ -80,7 +82,7 @@ impl<'a> Datagram<'a> {
                 output.put_slice(&tag.0);
                 output.put_u16_le(bytes.len().try_into().expect("a submission has at most 65,535 bytes"));
                 output.put_slice(bytes);
-                output.put_bytes(0, MAX_TRANSACTION_BYTES.saturating_sub(bytes.len()));
+                output.put_bytes(0, MAX_TRANSACTION_BYTES.saturating_sub(bytes.len()) + SEND_TIME_BYTES);
             }
             Self::Receipts(receipts) => {
                 assert!(receipts.len() <= MAX_RECEIPT_COUNT, "receipt_count={} exceeds the limit", receipts.len());
@@ -150,6 +152,23 @@ impl<'a> Datagram<'a> {
             kind => Err(DecodeError::InvalidField { name: "kind", value: kind.into() }),
         }
     }
+}
+
+/// Sets the send time of each encoded submission in `submissions`. `monotonic_ns` is a reading of `CLOCK_MONOTONIC`.
+pub fn set_send_time(submissions: &mut [u8], monotonic_ns: u64) {
+    let time_us = ((monotonic_ns / 1000) as u32).max(1);
+    for submission in submissions.chunks_exact_mut(SUBMISSION_BYTES) {
+        submission[SUBMISSION_BYTES - SEND_TIME_BYTES..].copy_from_slice(&time_us.to_le_bytes());
+    }
+}
+
+/// Returns the time from a submission's send time to `received_ns` on the same machine's `CLOCK_MONOTONIC`, or zero if
+/// `datagram` has no send time. On loopback, that is the time for which the sender's system call stalled.
+pub fn measure_send_stall_us(datagram: &[u8], received_ns: u64) -> u32 {
+    let is_submission = datagram.len() == SUBMISSION_BYTES && datagram.starts_with(&[WIRE_VERSION, SUBMISSION_KIND]);
+    let sent_us = datagram.last_chunk().filter(|_| is_submission).map_or(0, |bytes| u32::from_le_bytes(*bytes));
+    let stall_us = ((received_ns / 1000) as u32).wrapping_sub(sent_us).cast_signed();
+    if sent_us == 0 { 0 } else { stall_us.max(0).cast_unsigned() }
 }
 
 impl Ping {

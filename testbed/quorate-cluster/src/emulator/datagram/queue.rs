@@ -76,11 +76,11 @@ impl DatagramQueue {
             && conditions.jitter_us == 0
             && conditions.sender_bits_per_s.is_none()
         {
-            self.push_batch(route, bytes, segment_bytes, arrival_ns + path.get_delay_ns(&conditions));
+            self.push_batch(route, bytes, segment_bytes, arrival_ns, arrival_ns + path.get_delay_ns(&conditions));
         } else {
             for datagram in datagrams() {
                 match self.sample_due_ns(path, &conditions, datagram.len(), arrival_ns) {
-                    Some(due_ns) => self.push_batch(route, datagram, datagram.len(), due_ns),
+                    Some(due_ns) => self.push_batch(route, datagram, datagram.len(), arrival_ns, due_ns),
                     None => self.record_drop(route, datagram, arrival_ns)?,
                 }
             }
@@ -105,10 +105,10 @@ impl DatagramQueue {
         (lost_count == 0).then(|| departure_ns + path.sample_delay_ns(conditions, &mut self.random))
     }
 
-    fn push_batch(&mut self, route: &Arc<Route>, bytes: &[u8], segment_bytes: usize, due_ns: u64) {
+    fn push_batch(&mut self, route: &Arc<Route>, bytes: &[u8], segment_bytes: usize, arrival_ns: u64, due_ns: u64) {
         self.queued_bytes += bytes.len() + size_of::<Batch>();
         self.next_sequence += 1;
-        let batch = Batch { due_ns, route: route.clone(), segment_bytes, bytes: bytes.into() };
+        let batch = Batch { arrival_ns, due_ns, route: route.clone(), segment_bytes, bytes: bytes.into() };
         self.batches.insert((batch.get_send_ns(), self.next_sequence), batch);
     }
 

@@ -35,6 +35,7 @@ impl Route {
 
 /// Datagrams that arrived together and are due together. All but the last are `segment_bytes` long.
 pub struct Batch {
+    pub arrival_ns: u64,
     pub due_ns: u64,
     pub route: Arc<Route>,
     pub segment_bytes: usize,

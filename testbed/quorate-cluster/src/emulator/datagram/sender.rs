@@ -3,11 +3,12 @@
 use std::io::IoSlice;
 use std::sync::Arc;
 
-use quorate_simulated_ledger::RelayBatch;
+use quorate_simulated_ledger::{ArrivalTime, RelayBatch};
 
 use super::route::{Batch, Route, split_datagrams};
 use crate::emulator::clock::{ClockReading, get_time_ns};
 use crate::emulator::lateness::LatenessRecorder;
+use crate::emulator::ledger_traffic::find_send_stall_us;
 use crate::emulator::socket::send_segments;
 
 /// The kernel's limits for one send with segmentation offload.
@@ -49,7 +50,11 @@ impl DatagramSender {
                 if !self.relay_batch.has_room_for(datagram) {
                     self.flush_relay_batch(route, std::mem::take(&mut datagram_count));
                 }
-                self.relay_batch.push_datagram(clocks.to_unix_ns(batch.due_ns), datagram);
+                let time = ArrivalTime {
+                    arrived_at_ns: clocks.to_unix_ns(batch.due_ns),
+                    send_stall_us: find_send_stall_us(datagram, batch.arrival_ns),
+                };
+                self.relay_batch.push_datagram(time, datagram);
                 datagram_count += 1;
             }
         }
