@@ -58,14 +58,31 @@ def test_strategy_sees_a_landing_that_another_executor_has_answered(
     cluster.wait_until_healthy()
 
 
+def test_pin_follows_an_answered_landing_at_an_ingress_with_a_trailing_node_and_slow_links(
+    cluster: Cluster, watched_account: Pubkey
+) -> None:
+    """Neither its node nor a heartbeat has shown the landing's block to the last executor when the request arrives."""
+    name, transfer = cluster.list_names()[4], build_transfer(cluster.fee_payer, create_address(), STEP_LAMPORTS)
+    cluster.run_command("fault", "node_trail", name, "--delay-ms=500")
+    cluster.run_command("fault", "delay", name, "--delay-ms=250")
+    try:
+        for is_strategy in [False, True]:
+            target = cluster.node.get_balance(watched_account) + STEP_LAMPORTS
+            top_up = build_top_up(watched_account, target)
+            landing = cluster.submit_intent(top_up)
+            answer = cluster.submit_intent(top_up if is_strategy else build_action([transfer]), index=4, window_ms=4000)
+            assert answer["pinned_slot"] >= landing["slot"], (landing, answer)
+            assert cluster.node.get_balance(watched_account) == target
+    finally:
+        cluster.run_command("heal")
+    cluster.wait_until_healthy()
+
+
 def test_ingress_without_a_node_leaves_the_id_of_a_strategy_unused(cluster: Cluster, watched_account: Pubkey) -> None:
     action = build_top_up(watched_account, cluster.node.get_balance(watched_account) + STEP_LAMPORTS)
-    intent_id = uuid.uuid4().hex
     cluster.run_command("fault", "node_errors", cluster.list_names()[0], "--loss-percent=100")
     try:
-        status, answer = cluster.call_api(0, "/v1/intents", {"intent_id": intent_id, "action": action})
-        assert (status, answer["error"]["code"]) == (503, "stale_feed")
-        assert cluster.read_outcome(1, intent_id)["status"] == "unknown"
+        cluster.check_rejection({"intent_id": uuid.uuid4().hex, "action": action}, "stale_feed")
         assert cluster.submit_intent(action, index=1)["status"] == "submitted"
     finally:
         cluster.run_command("heal")
@@ -78,6 +95,4 @@ def test_pin_waits_for_the_min_solana_slot_or_leaves_the_id_unused(cluster: Clus
     answer = cluster.submit_intent(action, min_solana_slot=min_slot, window_ms=3000)
     assert answer["pinned_slot"] >= cluster.node.get_block_height(min_slot)
     request = {"intent_id": uuid.uuid4().hex, "action": action, "min_solana_slot": min_slot + 10_000}
-    status, answer = cluster.call_api(0, "/v1/intents", request)
-    assert (status, answer["error"]["code"]) == (503, "stale_feed")
-    assert cluster.read_outcome(1, request["intent_id"])["status"] == "unknown"
+    cluster.check_rejection(request, "stale_feed")

@@ -65,7 +65,7 @@ impl ExecutorEngine {
         let Some(solana) = self.node.get_driver().ledger.get_solana() else { return };
         let start_calls =
             |calls: Vec<_>| self.node.submit(calls.into_iter().filter_map(|call| self.prepare_solana_call(call)));
-        self.pin_waits.release_continuously(solana, || *self.state_sender.borrow(), start_calls)
+        self.pin_waits.release_continuously(solana, &self.node, || *self.state_sender.borrow(), start_calls)
     }
 
     fn get_store(&self) -> &OutcomeStore {

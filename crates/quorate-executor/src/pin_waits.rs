@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use quorate_gateway::{Rejection, Reply, Waiter};
+use quorate_gateway::{Reply, Waiter};
 use quorate_ledger::SolanaConnection;
 use quorate_node::{DefaultPinWait, NodeReading, PinDecision};
 use quorate_transaction::is_reading_state;
@@ -11,6 +11,7 @@ use quorate_types::Request;
 use quorate_wire::NodeState;
 
 use crate::clock::get_monotonic_us;
+use crate::driver::ProcessNode;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// An SDK takes an executor for stalled unless it acknowledges a call soon.
@@ -58,6 +59,7 @@ impl PinWaits {
     pub fn release_continuously(
         &self,
         solana: &SolanaConnection,
+        node: &ProcessNode,
         get_state: impl Fn() -> NodeState,
         start_calls: impl Fn(Vec<Call>),
     ) -> ! {
@@ -79,13 +81,13 @@ impl PinWaits {
             let mut pinned_calls = Vec::new();
             for mut entry in std::mem::take(&mut waiting) {
                 let elapsed_us = now_us - entry.arrived_us;
-                match entry.wait.choose_pin(now_us, reading, &state) {
+                match entry.wait.choose_pin(now_us, reading, node.find_min_pin_slot(entry.arrived_us), &state) {
                     PinDecision::Pin(pinned_slot) => {
                         let (request, waiter) = entry.call;
                         let timeout_ms = waiter.timeout_ms.saturating_sub((elapsed_us / 1000) as u32);
                         pinned_calls.push((Request { pinned_slot, ..request }, Waiter { timeout_ms, ..waiter }));
                     }
-                    PinDecision::Reject => entry.call.1.send_reply(Reply::Rejected(Rejection::StaleFeed)),
+                    PinDecision::Reject(rejection) => entry.call.1.send_reply(Reply::Rejected(rejection)),
                     decision => {
                         if decision == PinDecision::AwaitPoll {
                             solana.request_poll();

@@ -10,5 +10,6 @@ mod tracker;
 pub use document_gossip::{DocumentEffect, DocumentGossip};
 pub use health::{HealthInput, HealthMonitor, IntentCounts, MemberHealth, evaluate_health};
 pub use tracker::{
-    CLOCK_TOLERANCE_US, Effect, LocalStatus, MAX_LEASE_US, MembershipTracker, PeerStatus, RecoveryStage, RecoveryWait,
+    CLOCK_TOLERANCE_US, Effect, HEARTBEAT_INTERVAL_US, LocalStatus, MAX_LEASE_US, MembershipTracker, PeerStatus,
+    RecoveryStage, RecoveryWait,
 };

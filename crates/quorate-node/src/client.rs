@@ -7,7 +7,7 @@ use quorate_wire::{Backup, Rejection, Reply};
 use crate::{Driver, Node, ShardInput};
 
 /// A pin from this long before the deadline lasts until then, so a later one would be of no use.
-const LAST_PIN_LEAD_MS: u64 = 1_500;
+pub(super) const LAST_PIN_LEAD_MS: u64 = 1_500;
 
 /// A request of a client.
 pub struct ClientCall<W> {

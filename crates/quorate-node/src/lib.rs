@@ -21,6 +21,7 @@ mod driver;
 mod epoch_records;
 mod input;
 mod pin_gate;
+mod pin_reports;
 mod recovery_host;
 mod retention;
 mod router;
@@ -52,6 +53,7 @@ pub use worker::{ShardLoad, ShardWorker};
 use self::admission::QuorumPath;
 use self::builds::SharedBacklog;
 use self::pin_gate::PinGate;
+use self::pin_reports::ReportedSlots;
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeSettings {
@@ -69,6 +71,8 @@ pub struct NodeSettings {
     /// The most damaged records in one round of the repair.
     pub repair_batch_size: usize,
     pub record_identity: RecordIdentity,
+    /// Whether landings are answered only once [`Node::find_min_pin_slot`] covers them at every executor.
+    pub has_pin_reports: bool,
 }
 
 impl NodeSettings {
@@ -83,6 +87,7 @@ impl NodeSettings {
             max_closed_count: 2_000_000,
             repair_batch_size: 65_536,
             record_identity: RecordIdentity::default(),
+            has_pin_reports: false,
         }
     }
 }
@@ -108,6 +113,7 @@ pub struct Node<D> {
     /// See [`LocalStatus::restored_expiry_slot`](quorate_membership::LocalStatus::restored_expiry_slot).
     restored_expiry_slot: AtomicU64,
     pin_gate: PinGate,
+    reported_slots: ArcSwap<ReportedSlots>,
     /// See [`NodeState::retention_watermark`].
     client_watermark: AtomicU64,
     backlog: SharedBacklog,
@@ -148,6 +154,7 @@ impl<D: Driver> Node<D> {
             max_pin_slot: AtomicU64::new(0),
             restored_expiry_slot: AtomicU64::new(0),
             pin_gate: PinGate::new(),
+            reported_slots: ArcSwap::default(),
             client_watermark: AtomicU64::new(0),
             backlog: SharedBacklog::default(),
             has_lost_history: replay.progress.copied_number.is_none(),
@@ -191,6 +198,12 @@ impl<D: Driver> Node<D> {
     /// Returns the upper bound of Unix time on the cluster's clock.
     pub fn get_cluster_time_us(&self) -> u64 {
         self.driver.get_monotonic_us().saturating_add_signed(self.view.load().clock_offset_us)
+    }
+
+    /// Returns a slot at or after every landing that any executor has answered before the monotonic `time_us`. It is `None`
+    /// until a quorum has reported that.
+    pub fn find_min_pin_slot(&self, time_us: u64) -> Option<Slot> {
+        self.reported_slots.load().find_min_pin_slot(time_us, self.cluster.get_quorum_size())
     }
 
     pub fn is_ready(&self) -> bool {

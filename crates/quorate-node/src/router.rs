@@ -12,11 +12,12 @@ use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_spending::SpendingReporter;
 use quorate_types::{Backoff, ExecutorIndex, ExecutorSet, Slot};
-use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Ticket};
+use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Reply, Ticket};
 
 use crate::admission::PathMonitor;
 use crate::epoch_records::RecordSender;
 use crate::input::OperatorCommand;
+use crate::pin_reports::PinReports;
 use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
 
 /// Under load, the tracker is advanced this often. An idle executor advances it for each heartbeat.
@@ -54,6 +55,7 @@ pub struct FrameRouter<D: Driver, C> {
     tasks: VecDeque<Task>,
     state: NodeState,
     path_monitor: PathMonitor,
+    pin_reports: Option<PinReports<D::Waiter>>,
     record_sender: RecordSender,
     spending_reporter: SpendingReporter,
     advanced_us: u64,
@@ -69,6 +71,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let mut router = Self {
             channel,
             documents: DocumentGossip::new(cluster.get_own_index(), cluster.peers),
+            pin_reports: node.settings.has_pin_reports.then(|| PinReports::new(&cluster)),
             tracker: MembershipTracker::new(cluster, replay.progress, nonce),
             shard_batches: node.create_shard_batches(),
             followed_slots: vec![0; node.settings.shard_count],
@@ -185,6 +188,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         inputs.drain(..).for_each(|input| self.handle_input(now_us, input));
         let is_due = now_us >= self.get_next_timeout_us().min(self.advanced_us + TRACKER_INTERVAL_US);
         if is_due {
+            self.advance_pin_reports(now_us);
             self.advance_tracker();
             self.advance_documents(now_us);
         }
@@ -212,7 +216,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::Message { receivers, message, delivery } => {
                 self.channel.send_frame(now_us, receivers, &Frame::Message(message), delivery);
             }
-            RouterInput::Reply(waiter, reply) => self.channel.send_reply(now_us, waiter, reply),
+            RouterInput::Reply(waiter, reply) => self.send_reply(now_us, waiter, reply),
             RouterInput::Event(..) => {}
             RouterInput::AwaitedMembers { members, waited_us } => {
                 self.tracker.handle_awaited_members(now_us, members, waited_us)
@@ -258,6 +262,27 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 self.tracker.handle_catch_up_result(now_us, peer, reply.map(|reply| *reply));
                 self.apply_effects();
             }
+        }
+    }
+
+    fn send_reply(&mut self, now_us: u64, waiter: D::Waiter, reply: Reply) {
+        let undelayed = match &mut self.pin_reports {
+            // The pass may have begun before the shard queued the reply.
+            Some(reports) => reports.delay_reply(self.node.driver.get_monotonic_us(), waiter, reply),
+            None => Some((waiter, reply)),
+        };
+        if let Some((waiter, reply)) = undelayed {
+            self.channel.send_reply(now_us, waiter, reply);
+        }
+    }
+
+    /// It precedes the heartbeats, which echo the peers' newest ones beside this executor's report.
+    fn advance_pin_reports(&mut self, now_us: u64) {
+        let (Some(reports), node) = (&mut self.pin_reports, &self.node) else { return };
+        let last_slot = node.is_ready().then(|| node.driver.get_store_status().last_slot);
+        node.reported_slots.store(Arc::new(reports.exchange_reports(now_us, last_slot, &mut self.tracker)));
+        while let Some((waiter, reply)) = reports.pop_due_reply(now_us) {
+            self.channel.send_reply(now_us, waiter, reply);
         }
     }
 

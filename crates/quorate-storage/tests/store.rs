@@ -35,6 +35,22 @@ fn outcomes_survive_indexing_merges_and_restarts() {
 }
 
 #[test]
+fn last_slot_is_the_highest_of_any_segment_also_after_a_restart() {
+    let root = tempfile::tempdir().unwrap();
+    for (first_index, slot) in [(0, 1 << 40), (1000, 1 << 41)] {
+        let store = open_store(root.path()).unwrap();
+        store.insert(&Outcome { slot, ..create_outcome(first_index) }).unwrap();
+        assert_eq!(store.get_last_slot(), slot);
+        drop(store);
+        let store = open_store(root.path()).unwrap();
+        insert_outcomes(&store, first_index + 1..first_index + 1000);
+        assert_eq!(store.get_last_slot(), slot);
+        drop(store);
+        assert_eq!(open_store(root.path()).unwrap().get_last_slot(), slot);
+    }
+}
+
+#[test]
 fn probe_finds_recent_outcomes_and_rarely_needs_a_read_for_new_keys() {
     let root = tempfile::tempdir().unwrap();
     let store = open_store(root.path()).unwrap();

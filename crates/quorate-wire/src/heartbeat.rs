@@ -103,4 +103,14 @@ pub struct HeartbeatExtension {
     pub is_forced: bool,
     /// See [`View::retention_watermark`](super::View::retention_watermark).
     pub retention_watermark: Slot,
+    pub pin_report: Option<PinReport>,
+}
+
+/// What an active executor on Solana tells the ingresses, which keep their default pins after the answered landings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinReport {
+    /// No outcome in the sender's store has a later slot.
+    pub last_slot: Slot,
+    /// Every executor waits at least this long before it answers a landing that the sender has acknowledged.
+    pub answer_delay_ms: u32,
 }

@@ -44,7 +44,7 @@ pub use driver::{
 pub use frame::{Frame, decode_frame};
 pub use header::HeaderCodec;
 pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
-pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, StopStatus};
+pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, PinReport, StopStatus};
 pub use log_record::LogRecord;
 pub use membership::Membership;
 pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag};

@@ -42,6 +42,8 @@ pub enum Guarantee {
     FinalStop,
     /// Every start and join that begins after a cluster document was applied ends with it, or with a successor.
     AppliedDocument,
+    /// Without receipts, no executor would give a request a default pin before a landing that was answered.
+    FreshPins,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
     GaplessScan,
     /// Before its checkpoint, each executor has every outcome, and all have the same rows.
@@ -95,7 +97,10 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     let document_error = crate::documents::check_applied_documents(history).err();
     let document_violation =
         document_error.map(|description| Violation { guarantee: Guarantee::AppliedDocument, description });
-    CHECKERS.iter().filter_map(find_violation).chain(document_violation).chain(cap_violation).collect()
+    let pin_violation =
+        history.pins.error.clone().map(|description| Violation { guarantee: Guarantee::FreshPins, description });
+    let violations = CHECKERS.iter().filter_map(find_violation);
+    violations.chain(document_violation).chain(cap_violation).chain(pin_violation).collect()
 }
 
 fn check_at_most_once(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {

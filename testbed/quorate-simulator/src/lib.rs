@@ -19,6 +19,7 @@ mod history;
 mod ledger;
 pub mod load;
 pub mod model;
+mod pins;
 mod scenario;
 mod settings;
 pub mod study;

@@ -26,7 +26,7 @@ use quorate_rules::{EpochKnowledge, FeePayerLists, FeePayerReport, Incarnation, 
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{
     CatchUpRequest, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension, MAX_FEED_LAG_SLOTS, Membership,
-    PersistentState, Phase, View,
+    PersistentState, Phase, PinReport, View,
 };
 pub use recovery_wait::RecoveryWait;
 pub use send_lease::MAX_LEASE_US;
@@ -46,7 +46,7 @@ use self::state_log::StateLog;
 use self::stop::Stops;
 use self::view::Peer;
 
-const HEARTBEAT_INTERVAL_US: u64 = 10_000;
+pub const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 const PROGRESS_INTERVAL_US: u64 = 100_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,6 +133,7 @@ pub struct MembershipTracker {
     progress: PersistentState,
     local: LocalStatus,
     health: HealthReport,
+    pin_report: Option<PinReport>,
     peers: [Peer; MAX_EXECUTOR_COUNT],
     /// The ledger of each peer from which a heartbeat, and so its incarnations, has arrived since the start.
     ledger_ids: [Option<u32>; MAX_EXECUTOR_COUNT],
@@ -169,6 +170,7 @@ impl MembershipTracker {
             incarnation: None,
             local: LocalStatus::default(),
             health: HealthReport::default(),
+            pin_report: None,
             peers: Default::default(),
             ledger_ids: Default::default(),
             view: View::default(),
@@ -218,6 +220,17 @@ impl MembershipTracker {
     /// Sets the report that heartbeats carry from now on.
     pub fn set_health_report(&mut self, report: HealthReport) {
         self.health = report;
+    }
+
+    /// Sets the report that heartbeats carry from now on.
+    pub fn set_pin_report(&mut self, report: Option<PinReport>) {
+        self.pin_report = report;
+    }
+
+    /// Returns the newest report of each peer's current incarnation, and a monotonic time after which it was created.
+    pub fn iter_pin_reports(&self) -> impl Iterator<Item = (PinReport, u64)> {
+        let heartbeats = self.peers.iter().filter(|peer| peer.has_current_heartbeat).map(|peer| &peer.heartbeat);
+        heartbeats.filter_map(|heartbeat| Some((heartbeat.extension?.pin_report?, heartbeat.clock.echo?.0)))
     }
 
     /// Handles a packet's header. Returns false if the sender is superseded; the driver then drops the packet.
@@ -362,6 +375,7 @@ impl MembershipTracker {
             proposal: self.epochs.proposal,
             endorsement: self.create_endorsement(&peer.heartbeat),
             is_forced: self.is_forced(now_us),
+            pin_report: self.pin_report,
         };
         Heartbeat {
             phase: self.phase,

@@ -18,6 +18,8 @@ pub struct StoreStatus {
     /// The next sequence number.
     pub outcome_count: u64,
     pub synced_count: u64,
+    /// The highest slot of an outcome, synced or not.
+    pub last_slot: Slot,
 }
 
 /// A read has met a record that fails its checksum. `Node::run_repairs` replaces it.

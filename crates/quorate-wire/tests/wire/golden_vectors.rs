@@ -14,9 +14,9 @@ use quorate_types::{
 use quorate_wire::{
     AccountId, AccountPage, CatchUpReply, CatchUpRequest, Claim, ClaimedRange, CloseQuery, Coverage, EpochStatus,
     Frame, HeaderCodec, Heartbeat, HeartbeatExtension, IntentTerms, LandedSum, LandingReport, LogRecord, Message,
-    PersistentState, Phase, RequestSummary, Reservation, Selection, SpendingRecord, SpendingReport, SpentUnits,
-    StopHistory, StopStatus, StorePosition, SumPosition, TransferReply, TransferRequest, VoteCheck, decode_frame,
-    encode_value,
+    PersistentState, Phase, PinReport, RequestSummary, Reservation, Selection, SpendingRecord, SpendingReport,
+    SpentUnits, StopHistory, StopStatus, StorePosition, SumPosition, TransferReply, TransferRequest, VoteCheck,
+    decode_frame, encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -183,6 +183,7 @@ pub fn list_frames() -> Vec<Frame> {
             endorsement: Some(29),
             is_forced: true,
             retention_watermark: 28,
+            pin_report: Some(PinReport { last_slot: 297, answer_delay_ms: 30 }),
         }),
         ..Heartbeat::default()
     };

@@ -84,6 +84,7 @@ fn decode_records(records: &[Vec<u8>]) -> Vec<LogRecord> {
 pub(crate) struct Store {
     pub outcomes: Vec<Outcome>,
     pub synced_count: usize,
+    pub last_slot: Slot,
     indexes: HashMap<IntentKey, usize>,
     /// Every key that was inserted, by its hash.
     keys: BTreeSet<(u64, IntentKey)>,
@@ -165,6 +166,7 @@ impl Store {
         }
         self.keys.insert((hash_key(outcome.key), outcome.key));
         self.indexes.insert(outcome.key, self.outcomes.len());
+        self.last_slot = self.last_slot.max(outcome.slot);
         self.outcomes.push(outcome);
         true
     }

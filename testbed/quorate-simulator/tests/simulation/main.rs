@@ -14,6 +14,7 @@ mod cold_starts;
 mod collisions;
 mod copies;
 mod damage;
+mod default_pins;
 mod documents;
 mod emergency_stop;
 mod epochs;
