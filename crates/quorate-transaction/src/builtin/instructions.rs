@@ -9,10 +9,9 @@ use solana_address::Address;
 use solana_instruction::{AccountMeta, Instruction};
 
 use crate::message::KeySet;
-use crate::message::compute_budget::{
-    COMPUTE_UNITS_PER_INSTRUCTION, FRAME_COMPUTE_UNITS, SET_COMPUTE_UNIT_LIMIT_TAG, get_default_compute_units,
-};
-use crate::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
+use crate::message::compute_budget::{FRAME_COMPUTE_UNITS, get_default_compute_units};
+use crate::message::memo_cost::estimate_memo_units;
+use crate::programs::MEMO_PROGRAM;
 use crate::strategy::create_instruction;
 use crate::wire::{Reader, write_prefixed_bytes, write_varint};
 use crate::{
@@ -26,12 +25,6 @@ pub const VERSION: u16 = 1;
 const SIGNER_FLAG: u8 = 0x80;
 const WRITABLE_FLAG: u8 = 0x40;
 const KEY_INDEX_MASK: u8 = 0x3f;
-/// The Memo program formats its text for the log, so a long memo exceeds the default of an instruction.
-const MEMO_COMPUTE_UNITS_PER_BYTE: u32 = 1_000;
-/// The formatter searches a table for each character from U+0800 on, which took up to 5,242 units per byte on a validator.
-const MEMO_COMPUTE_UNITS_PER_WIDE_BYTE: u32 = 6_000;
-/// It also logs each signer, which took about 13,400 units.
-const MEMO_COMPUTE_UNITS_PER_SIGNER: u32 = 15_000;
 
 /// Passes the bot's own instructions through.
 #[derive(Clone, Copy, Debug)]
@@ -129,35 +122,6 @@ pub fn iter_signers(input: StrategyInput<'_>) -> impl Iterator<Item = &Address> 
         let signers = input.flat_map(|instruction| instruction.accounts).filter(|byte| *byte & SIGNER_FLAG != 0);
         signers.filter_map(move |byte| keys.get(usize::from(byte & KEY_INDEX_MASK)))
     })
-}
-
-fn estimate_memo_units(signer_count: usize, data: &[u8]) -> u32 {
-    let characters = data.utf8_chunks().flat_map(|chunk| chunk.valid().chars());
-    let wide_bytes: usize = characters.map(char::len_utf8).filter(|&length| length > 2).sum();
-    (data.len() - wide_bytes) as u32 * MEMO_COMPUTE_UNITS_PER_BYTE
-        + wide_bytes as u32 * MEMO_COMPUTE_UNITS_PER_WIDE_BYTE
-        + signer_count as u32 * MEMO_COMPUTE_UNITS_PER_SIGNER
-}
-
-/// Fails if the upper estimate of the memos exceeds the compute units that a transaction has left for them, unless an
-/// instruction sets the limit. Short memos always pass, because the other instructions' defaults are far above most costs.
-pub(crate) fn check_memo_units(instructions: &[Instruction]) -> Result<(), ValidationError> {
-    let (mut memo_units, mut other_units) = (0, FRAME_COMPUTE_UNITS);
-    for Instruction { program_id, accounts, data } in instructions {
-        match *program_id {
-            COMPUTE_BUDGET_PROGRAM if data.first() == Some(&SET_COMPUTE_UNIT_LIMIT_TAG) => return Ok(()),
-            MEMO_PROGRAM => memo_units += estimate_memo_units(accounts.len(), data),
-            _ => other_units += get_default_compute_units(program_id),
-        }
-    }
-    let available_units = MAX_COMPUTE_UNIT_LIMIT.saturating_sub(other_units).max(COMPUTE_UNITS_PER_INSTRUCTION);
-    if memo_units > available_units {
-        return Err(ValidationError::from_invalid_action(format!(
-            "the memos can need {memo_units} compute units, but the transaction has only {available_units} for them; \
-             shorten the text, encode it in ASCII, or set compute_unit_limit to send it anyway"
-        )));
-    }
-    Ok(())
 }
 
 impl Strategy for InstructionsStrategy {

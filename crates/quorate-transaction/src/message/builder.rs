@@ -7,8 +7,12 @@ use solana_address::Address;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::compiler::MessageCompiler;
-use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG, cover_frame_cost};
+use super::compute_budget::{
+    FRAME_COMPUTE_UNITS, SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG, cover_frame_cost,
+    get_default_compute_units,
+};
 use super::intent_address::reject_reserved_addresses;
+use super::memo_cost::sum_memo_units;
 use super::signers::Signers;
 use super::{ComputeBudget, UnsignedTransaction};
 use crate::body::BodyView;
@@ -16,6 +20,7 @@ use crate::build_failure::BuildFailure;
 use crate::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM, instructions};
 use crate::ingress_pins::{PinnedTable, find_pinned_tables};
 use crate::limits::{Policy, PolicyTable, Spending};
+use crate::programs::MEMO_PROGRAM;
 use crate::strategy::{call_strategy, release_instructions};
 use crate::{
     Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, Rent, SettingsError,
@@ -141,7 +146,9 @@ impl MessageBuilder {
             compiler.check_minimum_size(!lookup_tables.is_empty())?;
             self.check_limits(&resolved, instructions, (&budget, compiler.count_signers()), self.rent)?;
             if self.has_memo_cost && options.compute_unit_limit.is_none() {
-                instructions::check_memo_units(instructions)?;
+                let programs = instructions.iter().map(|instruction| &instruction.program_id);
+                let other_units = programs.filter(|&program| *program != MEMO_PROGRAM).map(get_default_compute_units);
+                sum_memo_units(instructions, FRAME_COMPUTE_UNITS + other_units.sum::<u32>())?;
             }
         } else {
             let (compute_unit_limit, compute_unit_price) =
@@ -173,7 +180,7 @@ impl MessageBuilder {
             return Err(BuildError::SlotUnavailable.into());
         }
         let body = BodyView::parse(&request.body)?;
-        let resolved = self.resolve_body(&body, request.pinned_slot, request.token, is_temporary_signer)?;
+        let mut resolved = self.resolve_body(&body, request.pinned_slot, request.token, is_temporary_signer)?;
         let ResolvedBody { strategy, fee_payer, .. } = resolved;
 
         // The ledger's own age rule rejects this blockhash after `expiry_slot`.
@@ -191,6 +198,11 @@ impl MessageBuilder {
         let plan = call_strategy(strategy, || strategy.build_plan(body.input, &pinned));
         check_inputs()?;
         let plan = plan?.map_err(explain_refusal)?;
+        // A strategy chooses its limit before it has the text of its memos. That of `instructions` includes them.
+        if self.has_memo_cost && body.options.compute_unit_limit.is_none() && body.strategy_name != instructions::NAME {
+            let memo_units = sum_memo_units(&plan.instructions, resolved.compute_unit_limit)?;
+            resolved.compute_unit_limit = MAX_COMPUTE_UNIT_LIMIT.min(resolved.compute_unit_limit + memo_units);
+        }
         let (mut compiler, budget) =
             self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
         compiler.keep_static(body.pins.tip_prefixes);

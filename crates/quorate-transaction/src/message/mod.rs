@@ -7,6 +7,7 @@ pub(crate) mod compute_budget;
 mod epoch_record;
 mod intent_address;
 mod key_set;
+pub(crate) mod memo_cost;
 mod parser;
 mod signers;
 mod unsigned_transaction;

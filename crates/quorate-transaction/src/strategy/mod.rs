@@ -93,7 +93,7 @@ pub trait Strategy: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Returns the compute-unit limit of a request that sets none.
+    /// Returns the compute-unit limit of a request that sets none. On Solana the executor adds the units of the plan's memos.
     fn get_compute_unit_limit(&self, _input: StrategyInput<'_>) -> u32 {
         COMPUTE_UNITS_PER_INSTRUCTION
     }

@@ -4,9 +4,10 @@ use quorate_transaction::ErrorClass::{Invalid, TooLarge};
 use quorate_transaction::builtin::{EXCHANGE_PROGRAM, LiquidationStrategy};
 use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM, TOKEN_PROGRAM, build_transfer_instruction};
 use quorate_transaction::{
-    AccountMeta, Action, Address, Instruction, Limits, MAX_TRANSACTION_BYTES, StrategyRegistry, TransactionBuilder,
-    TransactionOptions,
+    AccountMeta, Action, Address, Instruction, Limits, MAX_TRANSACTION_BYTES, PinnedState, Plan, RefusalReason,
+    Strategy, StrategyInput, StrategyRegistry, TransactionBuilder, TransactionOptions, parse_transaction,
 };
+use quorate_types::BuildError;
 
 use crate::fixture::*;
 
@@ -141,5 +142,46 @@ fn other_instructions_reduce_the_units_for_a_long_memo_only() {
         instructions.extend(has_limit.then(|| set_limit.clone()));
         let result = builder.validate(&wrap_instructions(instructions), &TransactionOptions::default());
         assert_eq!(result.is_ok(), is_valid, "other_count={other_count}, character_count={character_count}");
+    }
+}
+
+/// Writes its parameters into a memo.
+struct Note;
+
+impl Strategy for Note {
+    fn get_name(&self) -> &str {
+        "note"
+    }
+
+    fn get_version(&self) -> u16 {
+        1
+    }
+
+    fn build_plan(&self, input: StrategyInput<'_>, _: &PinnedState<'_>) -> Result<Plan, RefusalReason> {
+        Ok(Plan { instructions: vec![create_instruction(MEMO_PROGRAM, input.parameters)], lookup_tables: vec![] })
+    }
+}
+
+#[test]
+fn memo_of_a_custom_strategy_gets_its_compute_units_or_is_refused_on_solana() {
+    for (has_memo_cost, text, compute_unit_limit, expected_limit) in [
+        (true, "a".repeat(700), None, Some(900_000)),
+        (true, "한".repeat(66), None, Some(1_388_000)),
+        (true, "한".repeat(67), None, None),
+        (true, "한".repeat(67), Some(300_000), Some(300_000)),
+        (false, "한".repeat(67), None, Some(200_000)),
+    ] {
+        let mut registry = StrategyRegistry::new();
+        registry.register(Note).unwrap();
+        let builder = TransactionBuilder::new(get_fee_payers(), 8, 150, Limits::default(), registry);
+        let action =
+            Action::Custom { strategy: "note".into(), version: 1, addresses: vec![], parameters: text.clone().into() };
+        let request = create_request(&action, &TransactionOptions { compute_unit_limit, ..Default::default() });
+        let result = builder.unwrap().with_memo_cost(has_memo_cost).build(&request, &create_window(&[]));
+        let limit = result.map(|built| {
+            let transaction = parse_transaction(&built.bytes).unwrap();
+            u32::from_le_bytes(transaction.iter_instructions().next().unwrap().data[1..].try_into().unwrap())
+        });
+        assert_eq!(limit, expected_limit.ok_or(BuildError::Refused(RefusalReason::InvalidAction)), "text={text}");
     }
 }
