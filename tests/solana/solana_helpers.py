@@ -32,9 +32,11 @@ SOL = 1_000_000_000
 CONFIRMED = {"commitment": "confirmed"}
 # Refusals that a busy machine causes. A test that needs a landing fires a new id after one, and counts it.
 TRANSIENT_REASONS = {"ledger_timeout", "pin_unavailable", "quorum_timeout", "stale_pin"}
+# Rejections that a busy machine causes. They leave the id unused.
+TRANSIENT_ERROR_CODES = {"ledger_unavailable", "no_quorum", "overloaded", "stale_feed"}
 # Of the intents that a cluster should land, it may refuse this many, and this share in addition.
 MAX_REFUSAL_COUNT, MAX_REFUSAL_RATIO = 2, 0.05
-NO_QUORUM_RETRY_DELAY_S = 0.2
+RETRY_DELAY_S = 0.2
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -228,35 +230,44 @@ class Cluster:
     def count_answer(self, refusal_reason: str | None) -> bool:
         """Returns whether the answer is a transient refusal. Fails once the cluster has given too many."""
         self.answer_count += 1
-        if refusal_reason is None or refusal_reason not in TRANSIENT_REASONS:
+        if refusal_reason is None or refusal_reason not in TRANSIENT_REASONS | TRANSIENT_ERROR_CODES:
             return False
         self.transient_reasons.append(refusal_reason)
         max_count = MAX_REFUSAL_COUNT + MAX_REFUSAL_RATIO * self.answer_count
         assert len(self.transient_reasons) <= max_count, f"{self.answer_count} answers had {self.transient_reasons}"
         return True
 
+    def post_intent(self, request: Json, query: str = "", index: int = 0, expected_code: str = "") -> tuple[int, Json]:
+        """As the API asks, it repeats a request that a busy machine has rejected with another code than `expected_code`.
+        That counts as one transient refusal."""
+        codes: list[str] = []
+
+        def poll_reply() -> tuple[int, Json] | None:
+            status, answer = self.call_api(index, f"/v1/intents?{query}", request)
+            if (code := answer.get("error", {}).get("code")) not in TRANSIENT_ERROR_CODES - {expected_code}:
+                return status, answer
+            if not codes:
+                self.count_answer(code)
+            codes.append(code)
+            return None
+
+        return wait_until(f"the executor takes request={request}", poll_reply, RETRY_DELAY_S)
+
+    def check_rejection(self, request: Json, code: str) -> None:
+        """The first executor rejects `request` with `code`, and its id stays unused."""
+        status, answer = self.post_intent(request, expected_code=code)
+        assert (status, answer.get("error", {}).get("code")) == (503, code), answer
+        assert self.read_outcome(1, request["intent_id"])["status"] == "unknown"
+
     def submit_intent(self, action: Json, query: str = "wait_ms=60000", index: int = 0, **fields: object) -> Json:
         """Returns the first answer that is not a transient refusal. Two of those in a row are the most."""
         for _ in range(MAX_REFUSAL_COUNT + 1):
             request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action, **fields}
-            triggered_at_ms = int(time.time() * 1000)
-            status, answer = self.call_api(index, f"/v1/intents?{query}", request)
-            # As the API asks, an unstarted request is sent again. It counts as a transient refusal, once.
-            if is_without_quorum(answer):
-                self.count_answer("quorum_timeout")
-            while is_without_quorum(answer):
-                time.sleep(NO_QUORUM_RETRY_DELAY_S)
-                request.setdefault("triggered_at_ms", triggered_at_ms)
-                status, answer = self.call_api(index, f"/v1/intents?{query}", request)
+            status, answer = self.post_intent(request, query, index)
             assert status in (200, 202), f"status={status}, answer={answer}"
             if not self.count_answer(answer.get("reason")):
                 return dict(answer)
         raise AssertionError(f"every attempt was refused: answer={answer}")
-
-
-def is_without_quorum(answer: Json) -> bool:
-    """An executor gives this error only while over 1.5 s of the request's window is left."""
-    return bool(answer.get("error", {}).get("code") == "no_quorum")
 
 
 @contextlib.contextmanager

@@ -72,9 +72,12 @@ class Market:
 
 class SwapLoad:
     """Fires swaps at the executors in turn, and at the next one after a 503, while the tables' owner extends each table
-    and replaces it."""
+    and replaces it. With `renews_windows`, the window of a swap starts when an executor takes it."""
 
-    def __init__(self, market: Market, rate_per_s: float) -> None:
+    def __init__(self, market: Market, rate_per_s: float, renews_windows: bool = False) -> None:
+        self.renews_windows = renews_windows
+        # Whether each swap was taken in its first window, by the index of the swap, once an executor has taken it.
+        self.timely_flags: dict[int, bool] = {}
         self.market, self.cluster, self.rate_per_s = market, market.cluster, rate_per_s
         self.table, self.first_count = market.create_table(), market.count_swaps()
         self.answers: dict[str, list[Json]] = {}
@@ -109,11 +112,15 @@ class SwapLoad:
 
     def submit_swap(self, first_index: int) -> None:
         started, intent_id = time.time(), uuid.uuid4().hex
-        request = {"intent_id": intent_id, "triggered_at_ms": int(started * 1000), "window_ms": WINDOW_MS}
-        request["action"] = self.market.build_swap(self.table)
+        request: Json = {"intent_id": intent_id, "window_ms": WINDOW_MS, "action": self.market.build_swap(self.table)}
+        if not self.renews_windows:
+            request["triggered_at_ms"] = int(started * 1000)
         self.answers[intent_id] = []
         for index in itertools.count(first_index):
+            is_timely = time.time() < started + WINDOW_MS / 1000
             status, answer = self.cluster.call_api(index % len(self.cluster.executors), "/v1/intents", request)
+            if status in (200, 202):
+                self.timely_flags.setdefault(first_index, is_timely)
             if status == 200:
                 self.answers[intent_id].append(answer)
                 self.answer_times_s.append(time.time() - started)
@@ -123,6 +130,11 @@ class SwapLoad:
                 self.error_counts[answer.get("error", {}).get("code", "no_connection")] += 1
                 time.sleep(0.02)
             assert time.time() < started + 60, f"intent_id={intent_id} has no answer: {answer}"
+
+    def count_timely_series(self, first_index: int) -> int:
+        """Returns the most consecutive swaps from `first_index` on that were taken in their first windows."""
+        flags = [self.timely_flags.get(index, False) for index in range(first_index, len(self.answers))]
+        return max((sum(series) for _, series in itertools.groupby(flags)), default=0)
 
     def check_answers(self) -> Counter[str]:
         """Compares every answer with the chain. Returns the number of ids with each status or refusal reason."""

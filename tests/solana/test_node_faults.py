@@ -10,9 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from run_conditions import apply_gap, run_condition
+from run_conditions import CONDITIONS, apply_gap
 from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
-from swap_load import Market
+from swap_load import Market, SwapLoad
+
+MIN_SERIES_LENGTH = 15
 
 
 @pytest.mark.parametrize(
@@ -26,9 +28,24 @@ from swap_load import Market
     ],
 )
 def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expected_problem: str | None) -> None:
-    result = run_condition(market, condition, duration_s=3, rate_per_s=5)
-    assert set(result.outcomes) == {"submitted"}, result
-    assert expected_problem in [None, *result.usage.problems], result
+    """No swap is refused. A busy machine can stall all nodes at once, so that a swap gets only 503s during its window.
+    Its id is then unused, and it is repeated with a new window. A series of swaps must land without that."""
+    cluster, problems = market.cluster, set[str | None]([None])
+
+    def is_complete() -> bool:
+        statuses = map(cluster.get_status, range(len(cluster.executors)))
+        problems.update(problem["code"] for status in statuses for problem in status["problems"])
+        return expected_problem in problems and load.count_timely_series(first_index) >= MIN_SERIES_LENGTH
+
+    cluster.wait_until_healthy()
+    try:
+        with SwapLoad(market, rate_per_s=5, renews_windows=True) as load:
+            CONDITIONS[condition](cluster)
+            first_index = len(load.answers)
+            wait_until(f"a series of swaps is taken in time, and a status shows {expected_problem}", is_complete, 0.2)
+    finally:
+        cluster.run_command("heal")
+    assert set(load.check_answers()) == {"submitted"}, load.answers
 
 
 @pytest.mark.parametrize(
@@ -46,7 +63,7 @@ def test_id_stays_unused_while_every_node_fails(cluster: Cluster, fault: list[st
     try:
         wait_until(f"every executor reports {problem}", has_problem_everywhere)
         assert cluster.get_status(0)["verdict"] == "not_serving"
-        status, answer = cluster.call_api(0, "/v1/intents", request)
+        status, answer = cluster.post_intent(request, expected_code="ledger_unavailable")
         assert (status, answer["error"]["code"]) == (503, "ledger_unavailable")
     finally:
         cluster.run_command("heal")

@@ -55,9 +55,7 @@ def test_new_table_is_usable_once_it_is_final_and_while_it_grows(cluster: Cluste
 def test_id_stays_unused_until_a_cached_table_has_the_entries(cluster: Cluster, market: Market) -> None:
     table = create_table(cluster.node, market.funder, market.destinations[:1])
     request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": market.build_swap(table)}
-    status, answer = cluster.call_api(0, "/v1/intents", request)
-    assert (status, answer["error"]["code"]) == (503, "lookup_table_unavailable")
-    assert cluster.read_outcome(1, str(request["intent_id"]))["status"] == "unknown"
+    cluster.check_rejection(request, "lookup_table_unavailable")
 
     market.extend_table(table, market.destinations[1:])
     answer = submit_until_taken(cluster, market.build_swap(table))

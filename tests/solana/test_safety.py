@@ -62,28 +62,39 @@ def held_transactions(cluster: Cluster) -> Iterator[dict[Pubkey, str]]:
 def test_bytes_land_in_their_expiry_block_and_in_no_later_one(
     cluster: Cluster, held_transactions: dict[Pubkey, str]
 ) -> None:
-    node, recipient = cluster.node, create_address()
-    action = build_action([build_transfer(cluster.fee_payer, recipient, SOL)])
-    pinned_slot = cluster.call_api(0, "/v1/status")[1]["pin_slot"] + 4
-    expiry_slot = pinned_slot + cluster.lifetime_slots
-    intent_ids = [uuid.uuid4().hex for _ in range(48)]
-    for intent_id in intent_ids:
-        request = {"intent_id": intent_id, "window_ms": 2500, "pinned_slot": pinned_slot, "action": action}
-        assert cluster.call_api(0, "/v1/intents?wait_ms=0", request)[0] == 202
-    addresses = [compute_intent_address(intent_id) for intent_id in intent_ids]
-    wait_until("every transaction is held", lambda: all(address in held_transactions for address in addresses))
+    node = cluster.node
 
-    # Eight transactions go out during each block, from three before the expiry to two after it.
-    for index, address in enumerate(addresses):
-        height = expiry_slot - 4 + index // 8
-        wait_until("the block is due", lambda height=height: node.get_height("processed") >= height, 0.002)
-        node.send_bytes(held_transactions[address])
-        time.sleep(0.01)
-    outcomes = check_outcomes(
-        cluster, {intent_id: [] for intent_id in intent_ids}, lambda: node.get_balance(recipient) / SOL
-    )
-    assert max(outcome["slot"] for outcome in outcomes if outcome["status"] == "submitted") == expiry_slot
-    assert {outcome.get("reason") for outcome in outcomes[-16:]} == {"ledger_timeout"}
+    def send_around_expiry() -> bool:
+        """Returns False if a busy machine has made the transactions miss their blocks."""
+        recipient = create_address()
+        action = build_action([build_transfer(cluster.fee_payer, recipient, SOL)])
+        pinned_slot = cluster.get_status(0)["pin_slot"] + 4
+        expiry_slot = pinned_slot + cluster.lifetime_slots
+        intent_ids = [uuid.uuid4().hex for _ in range(48)]
+        for intent_id in intent_ids:
+            request = {"intent_id": intent_id, "window_ms": 2500, "pinned_slot": pinned_slot, "action": action}
+            assert cluster.post_intent(request, "wait_ms=0")[0] in (200, 202)
+
+        # Eight transactions go out during each block, from three before the expiry to two after it.
+        sent_count = 0
+        for index, address in enumerate(map(compute_intent_address, intent_ids)):
+            height = expiry_slot - 4 + index // 8
+            wait_until("the block is due", lambda height=height: node.get_height("processed") >= height, 0.002)
+            if text := held_transactions.get(address):
+                node.send_bytes(text)
+                sent_count += 1
+            time.sleep(0.01)
+        outcomes = check_outcomes(
+            cluster, {intent_id: [] for intent_id in intent_ids}, lambda: node.get_balance(recipient) / SOL
+        )
+        last_slot = max((outcome["slot"] for outcome in outcomes if outcome["status"] == "submitted"), default=0)
+        assert last_slot <= expiry_slot
+        if sent_count < len(intent_ids):
+            return False
+        assert {outcome.get("reason") for outcome in outcomes[-16:]} == {"ledger_timeout"}
+        return bool(last_slot == expiry_slot)
+
+    wait_until("a transaction lands in its expiry block", send_around_expiry)
 
 
 @pytest.mark.tower

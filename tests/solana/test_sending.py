@@ -67,7 +67,7 @@ def create_tipped_request(cluster: Cluster, window_ms: int) -> Json:
 
 def test_transaction_lands_after_an_outage_of_its_only_endpoint(cluster: Cluster, service: Service) -> None:
     service.failure, request = (429, "slow down"), create_tipped_request(cluster, 5000)
-    cluster.call_api(0, "/v1/intents?wait_ms=0", request)
+    cluster.post_intent(request, "wait_ms=0")
     wait_until("the copies have been repeated", lambda: len(service.copy_times) > 2 * len(cluster.executors))
     service.failure = None
     assert cluster.read_outcome(0, request["intent_id"])["status"] == "submitted"
@@ -76,7 +76,7 @@ def test_transaction_lands_after_an_outage_of_its_only_endpoint(cluster: Cluster
 
 def test_rejection_reaches_the_bot_and_no_leader_gets_the_tipped_bytes(cluster: Cluster, service: Service) -> None:
     service.failure, request = (500, "the tip is too small"), create_tipped_request(cluster, 1500)
-    _, answer = cluster.call_api(0, "/v1/intents?wait_ms=60000", request)
+    _, answer = cluster.post_intent(request, "wait_ms=60000")
     assert answer["reason"] == "ledger_timeout" and "the tip is too small" in answer["detail"], answer
     assert cluster.node.list_landings(request["intent_id"]) == []
     assert "the tip is too small" in cluster.run_command("explain", request["intent_id"])
@@ -96,8 +96,7 @@ def test_tipped_intent_keeps_its_id_while_its_only_endpoint_is_down(
         # A strategy waits half of its window for a default pin, and then gets `stale_feed`.
         strategy_request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
         for request in (create_tipped_request(cluster, 1500), strategy_request):
-            status, answer = cluster.call_api(0, "/v1/intents", request)
-            assert (status, answer.get("error", {}).get("code")) == (503, "ledger_unavailable"), answer
+            cluster.check_rejection(request, "ledger_unavailable")
     finally:
         service.is_down = False
     cluster.wait_until_healthy()
@@ -106,7 +105,7 @@ def test_tipped_intent_keeps_its_id_while_its_only_endpoint_is_down(
 def test_emergency_stop_ends_the_copies(cluster: Cluster, service: Service) -> None:
     service.failure, request = (429, "slow down"), create_tipped_request(cluster, 10_000)
     service.copy_times.clear()
-    cluster.call_api(0, "/v1/intents?wait_ms=0", request)
+    cluster.post_intent(request, "wait_ms=0")
     wait_until("a copy has arrived", lambda: service.copy_times)
     cluster.run_command("stop")
     try:

@@ -1,25 +1,22 @@
 //! One executor's view of the validator: it forwards JSON-RPC requests, and applies the active faults to them.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use flate2::Compression;
-use flate2::write::GzEncoder;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use quorate_transaction::decode_intent_address;
 use serde_json::{Value, json};
 
 use super::NodeFault;
-use super::padding::create_padding;
+use super::padding::Padding;
 
 /// Stands in a block's list of transactions until the response is text.
-const PADDING_MARKER: &str = "padding-marker";
+const PADDING_MARKER_JSON: &str = "\"padding-marker\"";
 /// The results of these methods come from the node's newest banks.
 const BANK_METHODS: [&str; 5] =
     ["getMultipleAccounts", "getLatestBlockhash", "getEpochInfo", "getSlot", "getBlockHeight"];
@@ -33,7 +30,7 @@ struct Effects {
     first_slot: u64,
     trail: Option<Duration>,
     omits_intents: bool,
-    padding: Option<Arc<str>>,
+    padding: Option<Arc<Padding>>,
 }
 
 #[derive(Default)]
@@ -77,7 +74,7 @@ impl ProxiedNode {
             NodeFault::Trail { delay_ms } => self.effects.lock().trail = Some(to_duration(delay_ms)),
             NodeFault::Omit {} => self.effects.lock().omits_intents = true,
             NodeFault::Pad { megabytes } => {
-                let padding = create_padding((megabytes * 1e6) as usize);
+                let padding = Padding::new((megabytes * 1e6) as usize)?;
                 self.effects.lock().padding = Some(padding.into());
             }
         }
@@ -116,7 +113,7 @@ impl ProxiedNode {
         let mut replies = try_join_all(calls.iter().map(|call| self.answer_call(call, &effects))).await?;
         let text = if request.is_array() { Value::from(replies) } else { replies.remove(0) }.to_string();
         let accepts_gzip = headers.get(header::ACCEPT_ENCODING).is_some_and(|value| value == "gzip");
-        tokio::task::spawn_blocking(move || encode_response(&text, effects.padding.as_deref(), accepts_gzip)).await?
+        tokio::task::spawn_blocking(move || encode_response(text, effects.padding.as_deref(), accepts_gzip)).await?
     }
 
     /// Returns whether `calls` are inside the rate.
@@ -196,18 +193,17 @@ fn edit_block(mut reply: Value, effects: &Effects) -> Value {
     };
     if let Some(transactions) = reply.pointer_mut("/result/transactions").and_then(Value::as_array_mut) {
         transactions.retain(|entry| !effects.omits_intents || !has_intent_address(entry));
-        transactions.splice(..0, effects.padding.as_ref().map(|_| PADDING_MARKER.into()));
+        transactions.splice(..0, effects.padding.as_ref().map(|_| PADDING_MARKER_JSON.trim_matches('"').into()));
     }
     reply
 }
 
-fn encode_response(text: &str, padding: Option<&str>, accepts_gzip: bool) -> Result<Response> {
-    let text = text.replace(&format!("\"{PADDING_MARKER}\""), padding.unwrap_or_default());
+fn encode_response(text: String, padding: Option<&Padding>, accepts_gzip: bool) -> Result<Response> {
     let content_type = [(header::CONTENT_TYPE, "application/json")];
-    if !accepts_gzip || padding.is_none() {
-        return Ok((content_type, text).into_response());
+    let Some(padding) = padding else { return Ok((content_type, text).into_response()) };
+    let parts = Vec::from_iter(text.split(PADDING_MARKER_JSON));
+    if !accepts_gzip {
+        return Ok((content_type, parts.join(&padding.text)).into_response());
     }
-    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
-    encoder.write_all(text.as_bytes())?;
-    Ok((content_type, [(header::CONTENT_ENCODING, "gzip")], encoder.finish()?).into_response())
+    Ok((content_type, [(header::CONTENT_ENCODING, "gzip")], padding.join_compressed(&parts)?).into_response())
 }

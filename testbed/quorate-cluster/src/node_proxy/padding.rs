@@ -1,5 +1,9 @@
 //! Strangers' transactions, in the form that `getBlock` gives with `transactionDetails: "accounts"`.
 
+use std::io::{self, Write};
+
+use flate2::write::DeflateEncoder;
+use flate2::{Compression, Crc};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -11,8 +15,45 @@ const DISTINCT_KEY_COUNT: usize = 4000;
 const STATIC_KEY_COUNT: usize = 10;
 const KEY_COUNT: usize = 20;
 
+/// The header of RFC 1952 without optional fields, and an empty final block of RFC 1951.
+const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
+const FINAL_BLOCK: [u8; 2] = [3, 0];
+
+/// It is compressed once, because five blocks per second for each executor would take more than a core.
+pub(super) struct Padding {
+    pub text: String,
+    compressed: (Vec<u8>, Crc),
+}
+
+impl Padding {
+    pub fn new(byte_count: usize) -> io::Result<Self> {
+        let text = create_padding(byte_count);
+        Ok(Self { compressed: compress_part(&text)?, text })
+    }
+
+    /// Returns the gzip encoding of `parts`, joined by the padding.
+    pub fn join_compressed(&self, parts: &[&str]) -> io::Result<Vec<u8>> {
+        let parts: Vec<_> = parts.iter().map(|part| compress_part(part)).collect::<io::Result<_>>()?;
+        let (mut output, mut crc) = (GZIP_HEADER.to_vec(), Crc::new());
+        for (blocks, part_crc) in Itertools::intersperse(parts.iter(), &self.compressed) {
+            output.extend_from_slice(blocks);
+            crc.combine(part_crc);
+        }
+        output.extend([&FINAL_BLOCK[..], &crc.sum().to_le_bytes(), &crc.amount().to_le_bytes()].concat());
+        Ok(output)
+    }
+}
+
+/// Returns deflate blocks that end at a byte and are not final, so that others can follow.
+fn compress_part(text: &str) -> io::Result<(Vec<u8>, Crc)> {
+    let (mut encoder, mut crc) = (DeflateEncoder::new(Vec::new(), Compression::fast()), Crc::new());
+    encoder.write_all(text.as_bytes())?;
+    crc.update(text.as_bytes());
+    Ok((encoder.flush_finish()?, crc))
+}
+
 /// Returns at least `byte_count` bytes of JSON values, separated by commas.
-pub(super) fn create_padding(byte_count: usize) -> String {
+fn create_padding(byte_count: usize) -> String {
     let mut random = StdRng::seed_from_u64(1);
     let keys: Vec<_> =
         (0..DISTINCT_KEY_COUNT).map(|_| bs58::encode(random.random::<[u8; 32]>()).into_string()).collect();
@@ -38,4 +79,19 @@ fn create_entry(keys: &[String], random: &mut StdRng) -> Value {
         "meta": {"err": null, "status": {"Ok": null}, "fee": 5000, "preBalances": balances, "postBalances": balances},
         "version": 0,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joined_parts_decompress_to_their_text() {
+        let padding = Padding::new(100_000).unwrap();
+        for parts in [&["{}"][..], &["[", "]"], &["", ",", ""]] {
+            let bytes = padding.join_compressed(parts).unwrap();
+            let text = io::read_to_string(flate2::read::GzDecoder::new(&bytes[..])).unwrap();
+            assert_eq!(text, parts.join(&padding.text));
+        }
+    }
 }
