@@ -49,6 +49,24 @@ takes the public key as an argument, and signing one message under two public ke
 `SigningKey`, which derives one from the other, can reach it. A start compares all lanes with RFC 8032 and with
 aws-lc-rs, and a property test compares 500 batches of random keys and lengths.
 
-**What is left.** Ed25519 hashes the message twice, and crypto_mb does so one lane at a time: that is the 4.6 µs. Its
-internal multiplication with an eight-lane SHA-512 reached 3.7 µs per signature in an earlier experiment, but needs
-internal symbols and an RFC 8032 of our own, where one error leaks the key. It is not shipped.
+## Eight-lane SHA-512
+
+Ed25519 hashes the message twice, and crypto_mb does so one lane at a time: that is the 4.6 µs. A wrong nonce leaks the key, so the options differ in what must hold for the nonce to be right.
+
+| option | µs per signature, quiet | the nonce is right if |
+| --- | --- | --- |
+| crypto_mb's internal multiplication, with an RFC 8032 of our own | 3.7 | our cryptography is. Not shipped. |
+| Replace the archive's SHA-512, and write all eight digests in the eighth call | 3.2 | crypto_mb reads no digest before its loop ends. Otherwise it signs with the nonce zero. This was the prototype. |
+| **Replace it with a SHA-512 that predicts its inputs** | see below | the eight-lane hash of `commonware-cryptography` is. Chosen. |
+
+The first of eight calls hashes the eight inputs that it expects: the seeds, the nonces' inputs, or the challenges', whose points crypto_mb has by then written to the caller's buffers. Each call returns a digest
+at once, and takes it from that batch only if its own input is equal byte for byte. Another order of calls therefore costs time and changes no result; `batch-signer` tests 144 changed sequences.
+The seeds are hashed together too, which the prototype could not do, and that pays for the comparisons.
+
+On a machine with a load average of 120, the fastest batch of eight took 37.6 µs, when aws-lc-rs took 15.0 µs for one. That is 0.31 per signature, against 0.30 for the prototype and 0.67 before. A call
+costs the same for any number of lanes, so the library is used from three messages on.
+
+Three further checks cover the hash and Intel's code. The archive's hash and the lock file are pinned. A start compares 128 signatures with aws-lc-rs, with every length of the last block and each lane as the longest.
+Each thread then compares one lane of every 64th call before it returns any of its signatures, and a difference ends the use of the library. A defect of one executor could not leak a key even without them, because only its digest leaves it.
+
+The hash is linked into the library and not into the executor: `commonware-cryptography` has 136 dependencies. The library has a new name, so that neither an executor nor the installer takes the old one for it.

@@ -40,6 +40,7 @@ def get_cargo_options(directory: str) -> str:
 
 
 LITESVM, ETCD_BASELINE = get_cargo_options("tests/litesvm"), get_cargo_options("benchmarks/etcd-baseline")
+BATCH_SIGNER = get_cargo_options("batch-signer")
 BUILD = Job(
     "build", "scripts/install-nextest && cargo fetch --locked && cargo build --locked --workspace --all-targets"
 )
@@ -95,6 +96,7 @@ SUITES = [
     Suite("web3js", "npm --prefix tests/interop/web3js test", [BUILD, PACKAGES]),
     Suite("doc", "cargo test --frozen --workspace --doc", [BUILD]),
     Suite("litesvm", f"cargo test {LITESVM}", [Job("build-litesvm", f"cargo test {LITESVM} --no-run")]),
+    Suite("signer", f"cargo test {BATCH_SIGNER}", [Job("build-signer", f"cargo test {BATCH_SIGNER} --no-run")]),
     Suite("etcd", f"cargo test {ETCD_BASELINE}", [Job("build-etcd", f"cargo test {ETCD_BASELINE} --no-run")]),
 ]
 

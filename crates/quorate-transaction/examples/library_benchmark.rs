@@ -46,7 +46,8 @@ fn compare_signers() {
     println!("crypto_mb: {:?}", check_batch_signer());
     let jobs = [(&aws_lc, &message[..]); 8];
     compare_candidates(&[
-        ("batch of 3, aws-lc-rs", &|_| _ = black_box(sign_messages(&jobs[..3]))),
+        ("batch of 2, aws-lc-rs", &|_| _ = black_box(sign_messages(&jobs[..2]))),
+        ("batch of 3", &|_| _ = black_box(sign_messages(&jobs[..3]))),
         ("batch of 4", &|_| _ = black_box(sign_messages(&jobs[..4]))),
         ("batch of 6", &|_| _ = black_box(sign_messages(&jobs[..6]))),
         ("batch of 8", &|_| _ = black_box(sign_messages(&jobs))),

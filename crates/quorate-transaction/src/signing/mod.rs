@@ -14,7 +14,7 @@ use self::crypto_mb::{CryptoMb, LANE_COUNT};
 use crate::Batch;
 
 /// With fewer messages, one call of aws-lc-rs for each is faster. `journal/signing-library.md` has the figures.
-const MIN_LANE_COUNT: usize = 4;
+const MIN_LANE_COUNT: usize = 3;
 
 static CRYPTO_MB: LazyLock<Result<CryptoMb, String>> = LazyLock::new(CryptoMb::load);
 
@@ -27,12 +27,10 @@ pub fn check_batch_signer() -> Result<(), &'static str> {
 pub fn sign_messages(jobs: &[(&SigningKey, &[u8])]) -> Batch<Signature> {
     let mut signatures = Batch::new();
     for jobs in jobs.chunks(LANE_COUNT) {
-        match &*CRYPTO_MB {
-            Ok(library) if jobs.len() >= MIN_LANE_COUNT => {
-                let lanes = library.sign_lanes(jobs).expect("crypto_mb passed its test, and every lane is valid");
-                signatures.extend_from_slice(&lanes[..jobs.len()]);
-            }
-            _ => signatures.extend(jobs.iter().map(|(key, message)| key.sign_message(message))),
+        let library = CRYPTO_MB.as_ref().ok().filter(|_| jobs.len() >= MIN_LANE_COUNT);
+        match library.and_then(|library| library.sign_lanes(jobs)) {
+            Some(lanes) => signatures.extend_from_slice(&lanes[..jobs.len()]),
+            None => signatures.extend(jobs.iter().map(|(key, message)| key.sign_message(message))),
         }
     }
     signatures
