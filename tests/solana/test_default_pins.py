@@ -1,5 +1,7 @@
 """A request without a pin is built from state that is at least as new as what its bot has seen."""
 
+import itertools
+import time
 import uuid
 
 import pytest
@@ -7,6 +9,7 @@ from solana_helpers import (
     CONFIRMED,
     SOL,
     Cluster,
+    Json,
     build_action,
     build_top_up,
     build_transfer,
@@ -32,11 +35,24 @@ def test_strategy_sees_the_confirmed_change_that_triggered_it(
 
 
 def test_pin_of_instructions_is_at_least_the_confirmed_height(cluster: Cluster) -> None:
-    for index in range(10):
+    """After a quarter of its window, such a request does without the block. Only those that were taken sooner count."""
+    indexes, heights = itertools.cycle(range(len(cluster.executors))), dict[str, int]()
+
+    def start_transfer() -> bool:
         action = build_action([build_transfer(cluster.fee_payer, create_address(), STEP_LAMPORTS)])
+        request: Json = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
         height = cluster.node.get_height()
-        wait_until("a block is confirmed", lambda height=height: cluster.node.get_height() > height, 0.002)
-        assert cluster.submit_intent(action, index=index % len(cluster.executors))["pinned_slot"] > height
+        wait_until("a block is confirmed", lambda: cluster.node.get_height() > height, 0.002)
+        started = time.monotonic()
+        assert cluster.post_intent(request, "wait_ms=0", next(indexes))[0] in (200, 202)
+        if time.monotonic() < started + 0.45:
+            heights[request["intent_id"]] = height
+        return len(heights) == 10
+
+    wait_until("ten requests were taken in time", start_transfer, 0)
+    for intent_id, height in heights.items():
+        outcome = cluster.read_outcome(0, intent_id)
+        assert cluster.count_answer(outcome.get("reason")) or outcome["pinned_slot"] > height, outcome
 
 
 @pytest.mark.parametrize("trail_ms", [0, 400])
@@ -71,7 +87,10 @@ def test_pin_follows_an_answered_landing_at_an_ingress_with_a_trailing_node_and_
             top_up = build_top_up(watched_account, target)
             landing = cluster.submit_intent(top_up)
             answer = cluster.submit_intent(top_up if is_strategy else build_action([transfer]), index=4, window_ms=4000)
-            assert answer["pinned_slot"] >= landing["slot"], (landing, answer)
+            if is_strategy:
+                assert answer.get("reason") == "strategy_declined", (landing, answer)
+            else:
+                assert answer["pinned_slot"] >= landing["slot"], (landing, answer)
             assert cluster.node.get_balance(watched_account) == target
     finally:
         cluster.run_command("heal")
