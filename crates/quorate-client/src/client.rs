@@ -1,11 +1,12 @@
 //! A bot's connection to a cluster.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use prost::Message;
+use bytes::Bytes;
 use quorate_api::limits::{DEFAULT_WINDOW_MS, MAX_WAIT_MS, MAX_WINDOW_MS};
-use quorate_api::{ApiError, ErrorCode, Intent, Operation, check_intent_size, parse_intent_id, proto};
+use quorate_api::{ApiError, ErrorCode, Intent, Operation, check_intent_size, parse_intent_id};
 use quorate_types::{Address, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -26,6 +27,10 @@ const READ_MARGIN: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
 /// The longest encoding of `triggered_at_ms`.
 const MAX_TIME_FIELD_BYTES: usize = 11;
+
+thread_local! {
+    static ENCODING_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FireOptions {
@@ -179,19 +184,17 @@ impl Client {
         let bound_slot = parse_intent_id(&intent.intent_id)?;
         let named_slot = intent.pinned_slot.or(bound_slot);
         let pinned_slot = named_slot.unwrap_or_else(|| self.get_pin_slot());
-        let mut message = intent.to_proto();
-        message.triggered_at_ms = None;
-        let mut bytes = Vec::with_capacity(message.encoded_len() + MAX_TIME_FIELD_BYTES);
-        message.encode_raw(&mut bytes);
+        let mut bytes = ENCODING_BUFFER.take();
+        bytes.clear();
+        intent.encode_with_time(None, &mut bytes);
         check_intent_size(bytes.len() + MAX_TIME_FIELD_BYTES)?;
-        self.driver.update_router_with_clock(|router, wall_clock, now_us| {
+        let result = self.driver.update_router_with_clock(|router, wall_clock, now_us| {
             let unix_time_us = now_us.saturating_add_signed(wall_clock.find_offset_us(intent.triggered_at_ms));
             let local_time_ms = intent.triggered_at_ms.unwrap_or(unix_time_us / 1_000);
             let age_us = unix_time_us.saturating_sub(local_time_ms.saturating_mul(1_000));
             let correction_ms = router.get_clock_correction_ms(unix_time_us - age_us, now_us as i64 - age_us as i64);
             let triggered_at_ms = local_time_ms.saturating_add_signed(correction_ms);
-            // Protobuf reads concatenated messages as one.
-            proto::Intent { triggered_at_ms: Some(triggered_at_ms), ..Default::default() }.encode_raw(&mut bytes);
+            Intent::append_trigger_time(triggered_at_ms, &mut bytes);
             let deadline_us = now_us + compute_remaining_window_us(intent.window_ms, local_time_ms, unix_time_us);
             let call = NewCall {
                 default_pin_slot: named_slot.is_none().then_some(pinned_slot),
@@ -201,10 +204,16 @@ impl Client {
                 endpoint_index: options.first_endpoint,
                 context: self.driver.observer.is_some().then_some(options.context),
                 completion,
-                ..NewCall::new(Operation::Submit(bytes.into()), deadline_us, convert_to_us(self.timeout))
+                ..NewCall::new(
+                    Operation::Submit(Bytes::copy_from_slice(&bytes)),
+                    deadline_us,
+                    convert_to_us(self.timeout),
+                )
             };
             Ok(Fired { pinned_slot, triggered_at_ms, endpoint_index: router.start_call(call, now_us)? })
-        })
+        });
+        ENCODING_BUFFER.set(bytes);
+        result
     }
 
     fn start_read(&self, endpoint_index: Option<usize>, intent_id: &str, wait: Duration) -> Result<Receiver, ApiError> {

@@ -13,10 +13,11 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use quorate_api::proto::CallBatch;
 use quorate_api::{ApiError, ErrorCode};
-use quorate_types::Slot;
+use quorate_types::{ExecutorSet, Slot};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, Sleep};
 
+use crate::batching::OutputPacer;
 use crate::clocks::{WallClock, get_monotonic_us, read_clocks};
 use crate::datagrams::{DatagramSession, DatagramSockets};
 use crate::executor_client::{ExecutorClient, GrpcClient, ReconnectBackoff};
@@ -53,6 +54,7 @@ impl Drop for StreamGuard<'_> {
 struct State {
     router: Router<Completion>,
     wall_clock: WallClock,
+    pacer: OutputPacer,
     /// Whoever changes the router's timeout resets it, so the timer task runs only when a call is really overdue.
     timer: Pin<Box<Sleep>>,
     timer_at_us: u64,
@@ -83,6 +85,7 @@ impl Driver {
             state: Mutex::new(State {
                 router: Router::new(&settings),
                 wall_clock: WallClock::new(read_clocks()),
+                pacer: OutputPacer::default(),
                 timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
                 timer_at_us: 0,
             }),
@@ -116,19 +119,22 @@ impl Driver {
         operation: impl FnOnce(&mut Router<Completion>, &WallClock, u64) -> T,
     ) -> T {
         let mut guard = self.state.lock();
-        let State { router, wall_clock, timer, timer_at_us } = &mut *guard;
+        let State { router, wall_clock, pacer, timer, timer_at_us } = &mut *guard;
         let reading = read_clocks();
         let now_us = reading.monotonic_us;
         let has_stepped = wall_clock.record_reading(reading);
         router.handle_clock_reading(wall_clock.find_offset_us(None), has_stepped, now_us);
         let result = operation(router, wall_clock, now_us);
         self.pin_slot.store(router.get_pin_slot(), Relaxed);
-        let (endpoints, events) = (router.take_endpoints_with_output(), std::mem::take(&mut router.events));
-        let timeout_us = router.poll_timeout().unwrap_or(u64::MAX).min(now_us + MAX_SLEEP_US);
+        let is_sending = (router.has_output() || pacer.find_timeout_us().is_some()) && pacer.try_send(now_us);
+        let endpoints = if is_sending { router.take_endpoints_with_output() } else { ExecutorSet::EMPTY };
+        let events = std::mem::take(&mut router.events);
+        let timeouts_us = [router.poll_timeout(), pacer.find_timeout_us()];
+        let timeout_us = timeouts_us.into_iter().flatten().fold(now_us + MAX_SLEEP_US, u64::min);
         if std::mem::replace(timer_at_us, timeout_us) != timeout_us || timer.is_elapsed() {
             timer.as_mut().reset(Instant::now() + Duration::from_micros(timeout_us.saturating_sub(now_us)));
         }
-        if router.has_datagrams() {
+        if is_sending && router.has_datagrams() {
             self.datagrams_queued.notify_one();
         }
         drop(guard);
@@ -157,7 +163,7 @@ impl Driver {
         }
     }
 
-    /// The timer serves extra copies, resends and pings. No first copy waits for it.
+    /// The timer serves extra copies, resends and pings. A first copy waits for it only behind the pacer, if no call follows.
     pub async fn run_timer(self: Arc<Self>) {
         loop {
             std::future::poll_fn(|context| self.state.lock().timer.as_mut().poll(context)).await;
@@ -197,6 +203,7 @@ impl Driver {
                 error = ErrorCode::Unreachable.with_message(error.message);
             }
             let delay = backoff.get_next_delay(&error);
+            self.state.lock().pacer.set_interval(index, 0);
             self.update_router(|router, now_us| router.handle_disconnected(index, error, now_us));
             self.connections_changed.send_replace(());
             tokio::time::sleep(delay).await;
@@ -234,6 +241,7 @@ impl Driver {
         loop {
             let batch = replies.message().await?.ok_or_else(report_end)?;
             let has_state = batch.state.is_some() && self.connections_changed.receiver_count() > 0;
+            self.state.lock().pacer.set_interval(index, batch.batching_interval_us);
             self.update_router(|router, now_us| router.handle_replies(index, batch, now_us));
             if has_state {
                 self.connections_changed.send_replace(());

@@ -14,6 +14,7 @@
 //! # }
 //! ```
 
+mod batching;
 mod client;
 mod clocks;
 mod datagrams;

@@ -31,33 +31,24 @@ impl BackupSession {
         Arc::new(Self { service, token_hash: caller.record.sha256, client_id: rand::random(), calls })
     }
 
-    /// Appends those of `calls` that the token permits to `backups`, and replies to the others.
-    pub fn stage_backups(self: &Arc<Self>, calls: Vec<Call>, backups: &mut Vec<Backup<Waiter>>) {
+    /// Stages those of `calls` that the token permits, and replies to the others.
+    pub fn stage_backups(self: &Arc<Self>, calls: Vec<Call>) {
         if calls.is_empty() {
             return;
         }
+        self.service.call_rate.record_calls(calls.len());
         let caller = match self.service.tokens.find_caller(&self.token_hash) {
             Ok(caller) => caller,
             Err(error) => return calls.iter().for_each(|call| self.report_error(call.tag, error.clone())),
         };
         let (token, now) = (Some(caller.usage.token_id), Instant::now());
-        for call in calls {
-            match caller.authorize_backup(now).and_then(|()| decode_header(&caller, &call)) {
-                Ok((key, deadline_ms, priority)) => {
-                    let sink = Arc::new(HeldBackup { session: self.clone(), call });
-                    let waiter = Waiter {
-                        sink,
-                        id: 0,
-                        timeout_ms: 0,
-                        named_key: None,
-                        has_default_pin: false,
-                        min_solana_slot: None,
-                    };
-                    backups.push(Backup { key, token, priority, client_id: self.client_id, deadline_ms, waiter });
-                }
-                Err(error) => self.report_error(call.tag, error),
-            }
-        }
+        let held = Arc::new(HeldBackups { session: self.clone(), calls });
+        self.service.stage_backups((0..).zip(&held.calls).filter_map(|(index, call)| {
+            let header = caller.authorize_backup(now).and_then(|()| decode_header(&caller, call));
+            let (key, deadline_ms, priority) = header.map_err(|error| self.report_error(call.tag, error)).ok()?;
+            let waiter = Waiter::new(held.clone(), index, 0);
+            Some(Backup { key, token, priority, client_id: self.client_id, deadline_ms, waiter })
+        }));
     }
 
     fn report_error(&self, tag: u64, error: ApiError) {
@@ -74,9 +65,8 @@ impl BackupSession {
             .tokens
             .find_caller(&self.token_hash)
             .and_then(|caller| calls.start_call(service, &service.create_validator(), &caller, call, Instant::now()));
-        match result {
-            Ok(()) => calls.flush_intents(service),
-            Err(error) => calls.report_error(tag, error),
+        if let Err(error) = result {
+            calls.report_error(tag, error);
         }
     }
 
@@ -94,23 +84,24 @@ fn decode_header(caller: &Caller, call: &Call) -> Result<(IntentKey, u64, Priori
         return Err(ApiError::from_field("the operation of a backup", "another", "submit"));
     };
     let header = IntentHeader::from_encoded_intent(bytes)?;
-    let deadline_ms = header.find_deadline_ms();
     let report_missing_time =
         || ApiError::from_field("triggered_at_ms of a backup", "none", "Unix time in milliseconds");
-    let priority = caller.resolve_priority(header.parse_priority()?)?;
-    Ok((IntentKey::from_intent_id(&header.intent_id), deadline_ms.ok_or_else(report_missing_time)?, priority))
+    let deadline_ms = header.deadline_ms.ok_or_else(report_missing_time)?;
+    Ok((IntentKey::from_intent_id(header.intent_id), deadline_ms, caller.resolve_priority(header.priority)?))
 }
 
-struct HeldBackup {
+/// The backups of one message or datagram. A waiter's id is an index in `calls`.
+struct HeldBackups {
     session: Arc<BackupSession>,
-    call: Call,
+    calls: Vec<Call>,
 }
 
-impl ReplySink for HeldBackup {
-    fn push(&self, _: u64, reply: Reply) {
+impl ReplySink for HeldBackups {
+    fn push(&self, id: u64, reply: Reply) {
+        let call = &self.calls[id as usize];
         match reply {
-            Reply::Promoted => self.session.promote_backup(self.call.clone()),
-            Reply::Rejected(rejection) => self.session.report_error(self.call.tag, convert_rejection(rejection)),
+            Reply::Promoted => self.session.promote_backup(call.clone()),
+            Reply::Rejected(rejection) => self.session.report_error(call.tag, convert_rejection(rejection)),
             _ => unreachable!("a backup is only promoted or rejected: reply={reply:?}"),
         }
     }

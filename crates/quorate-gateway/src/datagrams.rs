@@ -12,12 +12,11 @@ use socket2::SockRef;
 use tokio::net::UdpSocket;
 
 use crate::backups::BackupSession;
-use crate::engine::{Backup, Waiter};
 use crate::service::Service;
 
 /// The kernel limits it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
-/// The backups of this many datagrams go to the engine together.
+/// The thread serves its connections after this many datagrams.
 const MAX_BATCH_DATAGRAM_COUNT: usize = 64;
 /// A datagram may be discarded if one that was sent this much later has overtaken it.
 const REPLAY_WINDOW_LENGTH: usize = 256;
@@ -56,8 +55,8 @@ impl DatagramSessions {
         self.0.lock().get(&session_id).map_or(0, |session| session.highest_sequence)
     }
 
-    /// Appends the backups of `datagram` to `backups`. Returns `None` unless it is authentic and new.
-    fn accept_datagram(&self, datagram: &mut [u8], backups: &mut Vec<Backup<Waiter>>) -> Option<()> {
+    /// Stages the backups of `datagram`. Returns `None` unless it is authentic and new.
+    fn accept_datagram(&self, datagram: &mut [u8]) -> Option<()> {
         let DatagramHeader { session_id, sequence } = DatagramHeader::parse(datagram)?;
         let mut sessions = self.0.lock();
         let session = sessions.get_mut(&session_id)?;
@@ -68,7 +67,7 @@ impl DatagramSessions {
         let batch = session.key.open_batch(datagram)?;
         *accepted_sequence = sequence;
         session.highest_sequence = session.highest_sequence.max(sequence);
-        session.backups.stage_backups(batch.backups, backups);
+        session.backups.stage_backups(batch.backups);
         Some(())
     }
 }
@@ -84,15 +83,16 @@ pub(crate) async fn receive_datagrams(socket: UdpSocket, service: Arc<Service>, 
     // A longer datagram is truncated, and so fails its authentication.
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     while socket.readable().await.is_ok() {
-        let mut backups = Vec::new();
-        for _ in 0..MAX_BATCH_DATAGRAM_COUNT {
-            let Ok(byte_count) = socket.try_recv(&mut buffer) else { break };
-            if sessions.accept_datagram(&mut buffer[..byte_count], &mut backups).is_none() {
+        let mut receive_datagram = || {
+            let byte_count = socket.try_recv(&mut buffer).ok()?;
+            if sessions.accept_datagram(&mut buffer[..byte_count]).is_none() {
                 service.metrics.discarded_datagram_count.inc();
             }
+            Some(())
+        };
+        // A yield polls the sockets again, so an unconditional one would keep the thread from ending its pass.
+        if (0..MAX_BATCH_DATAGRAM_COUNT).all(|_| receive_datagram().is_some()) {
+            tokio::task::yield_now().await;
         }
-        service.hold_backups(backups);
-        // A flood must not keep this thread from its connections.
-        tokio::task::yield_now().await;
     }
 }

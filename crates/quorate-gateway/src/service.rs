@@ -12,7 +12,8 @@ use quorate_types::{IntentKey, OutcomeStatus};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::engine::{Backup, Engine, NodeState, Waiter};
+use crate::call_rate::CallRate;
+use crate::engine::{Engine, NodeState};
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::names::Names;
@@ -30,6 +31,7 @@ pub(crate) struct Service {
     pub engine: Arc<dyn Engine>,
     pub tokens: Arc<TokenTable>,
     pub metrics: Metrics,
+    pub call_rate: Arc<CallRate>,
     pub history: History,
     pub server_state: StatePublisher,
     slot_clock: SlotClock,
@@ -39,7 +41,12 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(settings: GatewaySettings, engine: Arc<dyn Engine>, tokens: Arc<TokenTable>) -> Self {
+    pub fn new(
+        settings: GatewaySettings,
+        engine: Arc<dyn Engine>,
+        tokens: Arc<TokenTable>,
+        call_rate: Arc<CallRate>,
+    ) -> Self {
         let engine_state = engine.watch_state();
         let server_state = StatePublisher::new(&engine_state.borrow());
         Self {
@@ -49,6 +56,7 @@ impl Service {
             engine,
             tokens,
             metrics: Metrics::new(),
+            call_rate,
             history: History::default(),
             server_state,
             names: Mutex::default(),
@@ -118,13 +126,6 @@ impl Service {
             time_ms: self.engine.get_time_ms(),
             max_time_lead_ms: self.engine.get_max_time_lead_ms(),
             max_time_lag_ms: self.engine.get_max_time_lag_ms(),
-        }
-    }
-
-    pub fn hold_backups(&self, backups: Vec<Backup<Waiter>>) {
-        if !backups.is_empty() {
-            self.metrics.backup_count.inc_by(backups.len() as u64);
-            self.engine.hold_backups(backups);
         }
     }
 

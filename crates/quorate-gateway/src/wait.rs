@@ -66,7 +66,6 @@ impl Service {
             intent.pinned_slot.is_some(),
             wait.wait_ms,
         )?;
-        calls.flush_intents(self);
         self.wait_for_result(calls, wait.wait_for).await
     }
 

@@ -13,6 +13,8 @@ use super::{PING_TAG, Router};
 
 /// A bound on the bytes that a call adds to its batch, besides its own.
 const FRAMING_BYTES: usize = 4;
+/// More than a datagram holds.
+const INITIAL_MESSAGE_COUNT: usize = 32;
 
 impl<C> Router<C> {
     /// Returns the endpoints for which [`Self::take_batch`] has had news since the last use of this function.
@@ -23,6 +25,11 @@ impl<C> Router<C> {
     /// Returns the same for [`Self::take_datagram`].
     pub fn take_endpoints_with_datagrams(&mut self) -> ExecutorSet {
         std::mem::take(&mut self.endpoints_with_datagrams)
+    }
+
+    /// Returns whether either of the two would return an endpoint.
+    pub fn has_output(&self) -> bool {
+        !self.endpoints_with_output.is_empty() || self.has_datagrams()
     }
 
     pub fn has_datagrams(&self) -> bool {
@@ -66,7 +73,7 @@ impl Capacity {
         calls: &HashMap<u64, Box<OpenCall<C>>>,
         is_needed: fn(&OpenCall<C>) -> bool,
     ) -> Vec<Call> {
-        let mut messages = Vec::new();
+        let mut messages = Vec::with_capacity(outbox.len().min(INITIAL_MESSAGE_COUNT));
         while let Some(&tag) = outbox.front() {
             if let Some(call) = calls.get(&tag).filter(|call| is_needed(call)) {
                 let message = call.to_message(tag);

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use quorate_api::ErrorCode;
 use quorate_types::ExecutorSet;
 
-use super::call::{NO_REPLY, OpenCall};
+use super::call::NO_REPLY;
 use super::link::Health;
 use super::{NEVER, Router};
 use crate::results::ClientError;
@@ -16,6 +16,10 @@ const RESEND_INTERVAL_US: u64 = 100_000;
 const MAX_RESEND_PERIOD_US: u64 = 10_000_000;
 /// The interval divided by the golden ratio, which spreads consecutive tags evenly over any period.
 const RESEND_STRIDE_US: u64 = 61_803;
+/// The interval between two reviews of all calls is one step for this many calls that are not live. That takes about
+/// 2% of a CPU, however often the executors' health changes.
+const CALLS_PER_FULL_REVIEW_STEP: usize = 1_000;
+const FULL_REVIEW_STEP_US: u64 = 5_000;
 
 impl<C> Router<C> {
     /// Reviews the live calls, and those that no working executor has. The newest get the retry budget first.
@@ -26,17 +30,32 @@ impl<C> Router<C> {
         self.update_pin();
         let working = self.list_endpoints(Health::Slow);
         let has_permanent_error = self.has_permanent_error();
-        if !working.is_empty() {
-            self.calls
-                .values_mut()
-                .filter(|call| call.is_retrying && call.is_live)
-                .for_each(|call| call.resend_at_us = None);
-        }
-        let is_due = |call: &OpenCall<C>| has_permanent_error || now_us >= call.resend_at_us.unwrap_or(now_us);
-        let is_affected = |call: &OpenCall<C>| is_due(call) && (call.is_live || (call.waiting & working).is_empty());
-        let mut tags: Vec<_> = self.calls.iter().filter(|(_, call)| is_affected(call)).map(|(tag, _)| *tag).collect();
+        self.is_full_review_due = now_us < self.full_review_at_us;
+        let mut tags = if self.is_full_review_due {
+            self.live_tags.clone()
+        } else {
+            let step_count = ((self.calls.len() - self.live_count) / CALLS_PER_FULL_REVIEW_STEP) as u64;
+            self.full_review_at_us = now_us + step_count * FULL_REVIEW_STEP_US;
+            self.calls.keys().copied().collect()
+        };
+        tags.retain(|tag| {
+            let Some(call) = self.calls.get_mut(tag) else { return false };
+            if !working.is_empty() && call.is_retrying && call.is_live {
+                call.resend_at_us = None;
+            }
+            let is_due = has_permanent_error || now_us >= call.resend_at_us.unwrap_or(now_us);
+            is_due && (call.is_live || (call.waiting & working).is_empty())
+        });
         tags.sort_unstable_by_key(|&tag| Reverse(tag));
         tags.into_iter().for_each(|tag| self.review_call(tag, now_us));
+    }
+
+    /// Removes the tags of calls that are no longer live once they are the majority.
+    pub(super) fn add_live_tag(&mut self, tag: u64) {
+        if self.live_tags.len() > 2 * self.live_count {
+            self.live_tags.retain(|tag| self.calls.get(tag).is_some_and(|call| call.is_live));
+        }
+        self.live_tags.push(tag);
     }
 
     pub(super) fn review_call(&mut self, tag: u64, now_us: u64) {
