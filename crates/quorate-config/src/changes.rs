@@ -48,11 +48,7 @@ fn list_values(document: &ClusterDocument) -> BTreeMap<String, Value> {
         token[if *is_previous { "previous_sha256" } else { "sha256" }] = hex::encode(&sha256.0[..4]).into();
     }
     let mut values = BTreeMap::new();
-    flatten_value(
-        "",
-        &json!({"cluster_version": document.cluster_version, "limits": document.limits.remove_period_change()}),
-        &mut values,
-    );
+    flatten_value("", &json!({"cluster_version": document.cluster_version, "limits": document.limits}), &mut values);
     tokens.iter().for_each(|(name, token)| flatten_value(&format!("token.{name}"), token, &mut values));
     for group in &document.groups {
         flatten_value("", &json!(group.topology), &mut values);

@@ -74,7 +74,6 @@ impl ClusterPlan {
         let topology = file.build_topology()?;
         let executors = file.build_executor_plans(&topology)?;
         let ClusterFile { settings, limits, tokens, .. } = file;
-        let limits = limits.remove_period_change();
         Ok(Self { settings, limits, tokens, source_text: Some(text.to_owned()), ..Self::new(topology, executors) })
     }
 }
@@ -124,7 +123,7 @@ impl ClusterFile {
             links: topology.links,
             tokens: document.tokens.list_grants(),
             settings: Settings::default(),
-            limits: document.limits.remove_period_change(),
+            limits: document.limits.clone(),
         };
         Ok(HEADER.to_owned() + &toml::to_string(&file).map_err(ConfigError::from_message)?)
     }

@@ -102,6 +102,7 @@ impl<D: Driver> Node<D> {
                 *result = Err(BuildError::Refused(RefusalReason::FeePayerPending));
             }
         }
+        self.spending.date_charges(results.iter_mut().flatten().map(|built| &mut built.charge));
         results
     }
 }

@@ -133,6 +133,9 @@ impl<D: Driver> Node<D> {
     pub fn new(driver: D, cluster: Arc<Cluster>, settings: NodeSettings, replay: &Replay) -> Self {
         let spending = SpendingMeter::new(cluster.get_own_index(), cluster.members.len());
         replay.spending.iter().for_each(|record| spending.lock_accounts().apply_record(record));
+        if replay.progress.copied_number.is_none() {
+            spending.lock_accounts().record_loss(quorate_wire::SpendingLoss::OwnDisk);
+        }
         let offset_us = driver.measure_wall_offset_us();
         let view = View {
             clock_offset_us: offset_us,

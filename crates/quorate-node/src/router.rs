@@ -378,6 +378,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         accounts.set_verified_block(verified.slot, verified.time_ms / 1000);
         let report = self.spending_reporter.poll_report(&mut accounts, now_us, receivers);
         node.spending.publish_checks(&accounts);
+        node.append_spending_records(Vec::from_iter(accounts.poll_loss_end()));
         drop(accounts);
         if let Some(report) = report {
             self.channel.send_frame(now_us, receivers, &Frame::Spending(report), Delivery::REPAIR);

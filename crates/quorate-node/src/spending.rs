@@ -2,7 +2,7 @@
 
 use quorate_spending::{SpendingMeter, UnsummedLandings};
 use quorate_types::{ExecutorIndex, OutcomeFilter, Slot};
-use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingRecord};
+use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingLoss, SpendingRecord};
 
 use crate::{Driver, Node};
 
@@ -26,9 +26,16 @@ impl<D: Driver> Node<D> {
     /// Appends the state of all accounts, so that none depends on an earlier log record.
     pub(super) fn append_spending_checkpoint(&self) {
         let accounts = self.spending.lock_accounts();
-        let records = if accounts.is_empty() { Vec::new() } else { accounts.create_records() };
-        drop(accounts);
-        self.append_spending_records(records);
+        // The lock orders the record of the loss with those of its changes.
+        if !accounts.is_empty() || accounts.get_loss() != SpendingLoss::None {
+            self.append_spending_records(accounts.create_records());
+        }
+    }
+
+    /// Notes that an operator has accepted the loss of a quorum's disks, which may have had every copy of a claim.
+    pub(super) fn record_spending_override(&self) {
+        let mut accounts = self.spending.lock_accounts();
+        self.append_spending_records(vec![accounts.record_loss(SpendingLoss::AnyDisk)]);
     }
 
     /// Returns the spent units for a starting peer. The list of unfinished intents must precede it, because a reservation
@@ -40,10 +47,10 @@ impl<D: Driver> Node<D> {
     /// Takes a source's `copy`, after the shards have restored its unfinished intents.
     pub(super) fn import_spending_state(&self, peer: ExecutorIndex, is_peer_active: bool, copy: SpendingCopy) {
         let mut accounts = self.spending.lock_accounts();
-        let records = accounts.import_copy(peer, is_peer_active, copy);
-        let is_empty = accounts.is_empty();
-        drop(accounts);
-        self.append_spending_records(if is_empty { Vec::new() } else { records });
+        let mut records = accounts.import_copy(peer, is_peer_active, copy);
+        records.retain(|_| !accounts.is_empty());
+        records.extend(Some(accounts.get_loss()).filter(|&loss| loss != SpendingLoss::None).map(SpendingRecord::Loss));
+        self.append_spending_records(records);
     }
 
     /// Sums the charges of the verified landings, for the life of the executor.

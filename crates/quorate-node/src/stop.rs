@@ -43,6 +43,7 @@ impl<D: Driver> Node<D> {
     /// Stops this executor, and for some seconds lets it become a synced member without a source that has every refusal.
     pub async fn force_recovery(&self, id: Option<StopId>) -> io::Result<()> {
         self.apply_stop(id).await?;
+        self.record_spending_override();
         self.query_router(|reply| RouterInput::Command(OperatorCommand::Override, reply)).await;
         Ok(())
     }

@@ -113,7 +113,7 @@ impl Accounts {
                 "amount={amount}, spent={spent} and reserved={reserved} exceed {}={}; the period ends at Unix time {}",
                 cap.name,
                 cap.maximum,
-                self.schedule.find_period(id.period_start_s).end
+                self.periods.find_period(id.period_start_s).end
             );
             Some((i128::from(cap.maximum) - i128::from(spent) - i128::from(reserved) - i128::from(amount), text))
         };

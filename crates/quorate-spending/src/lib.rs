@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | When a claim is reserved | `Accounts::try_reserve` |
 //! | When a reservation is released or spent | [`Reservations`] |
+//! | Which period a charge counts in | `periods.rs` |
 //! | When a spent unit is dropped | `comparison.rs` |
 //! | When a starting executor may reserve | `start_check.rs` |
 //!
@@ -18,6 +19,7 @@ mod account;
 mod allocator;
 mod comparison;
 mod issuing;
+mod periods;
 mod range_set;
 mod records;
 mod reporter;
@@ -31,11 +33,12 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
-use quorate_types::{Cap, CapId, ExecutorIndex, ExecutorSet, PeriodCaps, PeriodSchedule, Slot, TokenId};
+use quorate_types::{Cap, CapId, Charge, ExecutorIndex, ExecutorSet, PeriodCaps, Slot, TokenId};
 use quorate_wire::{AccountId, Claim, SumPosition};
 
 use self::account::Account;
 pub use self::issuing::Headroom;
+use self::periods::Periods;
 use self::range_set::{RangeSet, count_units};
 pub use self::records::create_initial_records;
 pub use self::reporter::SpendingReporter;
@@ -50,12 +53,14 @@ pub struct SpendingMeter {
     has_had_caps: AtomicBool,
     /// Whether [`Self::lacks_checked_quorum`] holds for any token.
     has_blocked_cap: AtomicBool,
+    has_continued_period: AtomicBool,
 }
 
 impl SpendingMeter {
     pub fn new(own_index: ExecutorIndex, executor_count: usize) -> Self {
         let accounts = Mutex::new(Accounts::new(own_index, executor_count));
-        Self { accounts, has_had_caps: AtomicBool::new(false), has_blocked_cap: AtomicBool::new(false) }
+        let [has_had_caps, has_blocked_cap, has_continued_period] = Default::default();
+        Self { accounts, has_had_caps, has_blocked_cap, has_continued_period }
     }
 
     pub fn lock_accounts(&self) -> MutexGuard<'_, Accounts> {
@@ -66,8 +71,25 @@ impl SpendingMeter {
     pub fn set_caps(&self, PeriodCaps { schedule, caps }: PeriodCaps) {
         self.has_had_caps.fetch_or(!caps.is_empty(), Ordering::Release);
         let mut accounts = self.lock_accounts();
-        accounts.schedule = schedule;
+        accounts.periods.set_schedule(schedule);
         accounts.caps = caps.into_iter().map(|cap| (cap.budget.to_cap_id(), cap)).collect();
+        accounts.refresh_periods();
+        self.publish_checks(&accounts);
+    }
+
+    /// Notes that a peer has a cap, whose claims this executor then reserves even without that document.
+    pub fn record_peer_claim(&self) {
+        if !self.has_had_caps() {
+            self.has_had_caps.store(true, Ordering::Release);
+        }
+    }
+
+    /// Calls [`Accounts::date_charge`], and takes the lock only around a change of `period_s`.
+    pub fn date_charges<'a>(&self, charges: impl Iterator<Item = &'a mut Charge>) {
+        if self.has_continued_period.load(Ordering::Relaxed) {
+            let accounts = self.lock_accounts();
+            charges.for_each(|charge| accounts.date_charge(charge));
+        }
     }
 
     /// Returns false if no build of this process has a charge.
@@ -75,9 +97,10 @@ impl SpendingMeter {
         self.has_had_caps.load(Ordering::Acquire)
     }
 
-    /// Must follow each change of the peers or of their checks.
+    /// Must follow each change of the peers, of their checks or of the periods.
     pub fn publish_checks(&self, accounts: &Accounts) {
         self.has_blocked_cap.store(accounts.iter_blocked_caps().next().is_some(), Ordering::Relaxed);
+        self.has_continued_period.store(accounts.periods.has_continued_period(), Ordering::Relaxed);
     }
 
     /// Returns whether a quorum is active, but too few of its executors are checked for a cap of the cluster or of `token`.
@@ -113,11 +136,9 @@ pub struct Accounts {
     peers: ExecutorSet,
     active_peers: ExecutorSet,
     quorum_size: usize,
-    schedule: PeriodSchedule,
+    periods: Periods,
     caps: BTreeMap<CapId, Cap>,
     by_id: BTreeMap<AccountId, Account>,
-    /// The accounts of earlier periods are discarded.
-    min_period_start_s: u64,
     /// The executor has every landing through this slot. It reserves only for versions that expire later.
     verified_slot: Slot,
     verified_time_s: u64,
@@ -134,10 +155,9 @@ impl Accounts {
             peers: ExecutorSet::from_count(executor_count) - ExecutorSet::from_index(own_index),
             active_peers: ExecutorSet::EMPTY,
             quorum_size: quorate_rules::Quorums::new(executor_count).get_size(),
-            schedule: PeriodSchedule::default(),
+            periods: Periods::default(),
             caps: BTreeMap::new(),
             by_id: BTreeMap::new(),
-            min_period_start_s: 0,
             verified_slot: 0,
             verified_time_s: 0,
             start_check: StartCheck::default(),
@@ -153,14 +173,14 @@ impl Accounts {
 
     /// Returns each cap with its account in the period of the verified block.
     fn iter_present_accounts(&self) -> impl Iterator<Item = (&Cap, AccountId)> {
-        let period_start_s = self.schedule.find_period(self.verified_time_s).start;
+        let period_start_s = self.periods.find_period(self.verified_time_s).start;
         self.caps.iter().map(move |(&id, cap)| (cap, AccountId { period_start_s, cap: id }))
     }
 
     /// Returns `None` for a discarded period.
     fn open_account(&mut self, id: AccountId) -> Option<&mut Account> {
         let sum = sums::create_empty_sum(self.sum_position, id);
-        (id.period_start_s >= self.min_period_start_s)
+        (id.period_start_s >= self.periods.get_min_start_s())
             .then(|| self.by_id.entry(id).or_insert_with(|| Account::new(sum)))
     }
 
@@ -171,7 +191,7 @@ impl Accounts {
 
     /// Returns whether this executor may reserve for a version that expires at `expiry_slot`, in the account `id`.
     fn may_reserve(&self, id: AccountId, expiry_slot: Slot) -> bool {
-        expiry_slot > self.verified_slot && id.period_start_s >= self.min_period_start_s && self.is_checked(id)
+        expiry_slot > self.verified_slot && self.periods.is_open(id.period_start_s) && self.is_checked(id)
     }
 
     /// Returns the units of an account that no new claim gets here, or `None` if this executor reserves nothing in it.
@@ -207,6 +227,7 @@ impl Accounts {
                 account.reserved_slot = account.reserved_slot.max(expiry_slot);
             }
         }
+        self.periods.record_reservation(claim.period_start_s);
     }
 
     /// Calls `evaluate` while the units of `held` are not reserved. At most one claim of an intent is needed, so its

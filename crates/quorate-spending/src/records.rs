@@ -7,7 +7,7 @@ use quorate_wire::{AccountId, LandedSum, LogRecord, SpendingRecord, SpentUnits, 
 use crate::range_set::{ALL_UNITS, RangeSet, Units};
 use crate::{Accounts, sums};
 
-/// A range takes at most 20 bytes, and the rest of its [`SpentUnits`] 32.
+/// A range takes at most 20 bytes, and the rest of its [`SpentUnits`] 42.
 const MAX_RECORD_RANGE_COUNT: usize = 2_048;
 /// With more accounts the sums are recorded as unknown, and a start takes them from the peers.
 const MAX_RECORD_SUM_COUNT: usize = 4_096;
@@ -21,6 +21,7 @@ pub fn create_initial_records(
 ) -> Vec<LogRecord> {
     let mut accounts = Accounts::new(0, 3);
     accounts.sum_position = SumPosition { slot, gap_time_s: period_start_s };
+    accounts.raise_min_period(period_start_s);
     for (budget, amount) in sums {
         if let Some(account) = accounts.open_account(AccountId { period_start_s, cap: budget.to_cap_id() }) {
             account.spend_units(std::iter::once(0..amount), slot);
@@ -30,21 +31,25 @@ pub fn create_initial_records(
     accounts.create_records().into_iter().map(LogRecord::Spending).collect()
 }
 
-/// `ranges` are sorted and disjoint within each account, and come with the expiry of their versions.
-pub fn create_spent_records(ranges: impl Iterator<Item = (AccountId, Slot, Units)>) -> Vec<SpendingRecord> {
-    let ranges = ranges.collect_vec();
-    let to_units = |ranges: &[(AccountId, Slot, Units)]| SpentUnits {
-        account: ranges[0].0,
-        expiry_slot: ranges[0].1,
-        ranges: ranges.iter().map(|(_, _, range)| range.clone()).collect(),
-    };
-    let to_record = |chunk: &[(AccountId, Slot, Units)]| {
-        SpendingRecord::Spent(chunk.chunk_by(|left, right| left.0 == right.0).map(to_units).collect())
-    };
-    ranges.chunks(MAX_RECORD_RANGE_COUNT).map(to_record).collect()
-}
-
 impl Accounts {
+    /// `ranges` are sorted and disjoint within each account, and come with the expiry of their versions.
+    pub(crate) fn create_spent_records(
+        &self,
+        ranges: impl Iterator<Item = (AccountId, Slot, Units)>,
+    ) -> Vec<SpendingRecord> {
+        let ranges = ranges.collect_vec();
+        let to_units = |ranges: &[(AccountId, Slot, Units)]| SpentUnits {
+            account: ranges[0].0,
+            period_end_s: self.periods.get_end_s(ranges[0].0.period_start_s),
+            expiry_slot: ranges[0].1,
+            ranges: ranges.iter().map(|(_, _, range)| range.clone()).collect(),
+        };
+        let to_record = |chunk: &[(AccountId, Slot, Units)]| {
+            SpendingRecord::Spent(chunk.chunk_by(|left, right| left.0 == right.0).map(to_units).collect())
+        };
+        ranges.chunks(MAX_RECORD_RANGE_COUNT).map(to_record).collect()
+    }
+
     /// Returns records that depend on no earlier one.
     pub fn create_records(&self) -> Vec<SpendingRecord> {
         let spent = self.by_id.iter().flat_map(|(&id, account)| {
@@ -53,8 +58,9 @@ impl Accounts {
             let units = RangeSet::find_common([account.get_spent(), undecided], 1, ALL_UNITS);
             units.iter().map(|range| (id, slot, range)).collect_vec()
         });
-        let mut records = create_spent_records(spent);
-        records.push(SpendingRecord::MinPeriod(self.min_period_start_s));
+        let mut records = self.create_spent_records(spent);
+        records.push(SpendingRecord::MinPeriod(self.periods.get_min_start_s()));
+        records.push(SpendingRecord::Loss(self.get_loss()));
         records.push(if self.by_id.len() <= MAX_RECORD_SUM_COUNT {
             SpendingRecord::Sums(self.sum_position, self.by_id.iter().map(|(&id, account)| (id, account.sum)).collect())
         } else {
@@ -68,6 +74,7 @@ impl Accounts {
         match record {
             SpendingRecord::Spent(list) => list.iter().for_each(|units| self.adopt_units(units)),
             SpendingRecord::MinPeriod(start_s) => self.raise_min_period(*start_s),
+            SpendingRecord::Loss(loss) => self.set_loss(*loss),
             SpendingRecord::Sums(position, sums) => {
                 self.sum_position = *position;
                 self.by_id.iter_mut().for_each(|(&id, account)| account.sum = sums::create_empty_sum(*position, id));
@@ -81,6 +88,7 @@ impl Accounts {
     fn adopt_units(&mut self, units: &SpentUnits) {
         if let Some(account) = self.open_account(units.account) {
             account.spend_units(units.ranges.iter_ranges(), units.expiry_slot);
+            self.periods.record_spending(units.account.period_start_s, units.period_end_s);
         }
     }
 }

@@ -7,7 +7,6 @@ use quorate_wire::{AccountId, AccountPage, SpendingRecord, SpendingReport, Spent
 
 use crate::Accounts;
 use crate::range_set::ALL_UNITS;
-use crate::records::create_spent_records;
 
 const PASS_INTERVAL_US: u64 = 1_000_000;
 /// The interval while an account is unchecked here or at a peer, and after a peer's return.
@@ -67,6 +66,7 @@ impl SpendingReporter {
                 account.refresh_holes();
                 account.refresh_candidates(accounts.verified_slot);
             }
+            accounts.refresh_periods();
         }
         let interval_us = match self.cursor {
             Some(_) => REPORT_INTERVAL_US,
@@ -84,8 +84,8 @@ impl SpendingReporter {
         self.reported_us = now_us;
         let mut rounds = self.peer_rounds;
         rounds[accounts.own_index] = self.nonce.wrapping_add(accounts.round);
-        let (verified_slot, min_period_start_s) = (accounts.verified_slot, accounts.min_period_start_s);
-        Some(SpendingReport { verified_slot, min_period_start_s, rounds, pages })
+        let (verified_slot, min_period_start_s) = (accounts.verified_slot, accounts.periods.get_min_start_s());
+        Some(SpendingReport { verified_slot, min_period_start_s, loss: accounts.get_loss(), rounds, pages })
     }
 
     /// Applies the report of the current incarnation of `peer`, whose packet had `incarnations`, to the active executor.
@@ -138,9 +138,13 @@ impl Accounts {
             free_count = free_count.saturating_sub(spent.count_ranges() + reserved.count_ranges() + PAGE_RANGE_COUNT);
             pages.push(AccountPage {
                 window: window.clone(),
-                spent: SpentUnits { account: id, expiry_slot: account.get_spent_slot(), ranges: spent },
+                spent: SpentUnits {
+                    account: id,
+                    period_end_s: self.periods.get_end_s(id.period_start_s),
+                    expiry_slot: account.get_spent_slot(),
+                    ranges: spent,
+                },
                 reserved,
-                reserved_slot: account.reserved_slot,
                 is_checked: self.is_checked(id),
                 held_for: account.check.held_for,
                 sum: self.find_sum(id),
@@ -181,14 +185,17 @@ impl Accounts {
             let dropped = account.comparison.count_absences(peer, report.verified_slot, page, quorum_size);
             account.drop_units(&dropped);
         }
+        if !adopted.is_empty() {
+            self.periods.record_spending(id.period_start_s, page.spent.period_end_s);
+        }
         page.sum.into_iter().for_each(|sum| self.adopt_sum(id, sum));
         if !is_checked && is_recent {
-            self.record_page_for_check(peer, page);
+            self.record_page_for_check(peer, page, report.loss);
             if self.try_pass_check(id) {
                 new_units = self.by_id[&id].get_spent().clone();
             }
         }
         let expiry_slot = self.by_id[&id].get_spent_slot();
-        create_spent_records(new_units.iter().map(|range| (id, expiry_slot, range)))
+        self.create_spent_records(new_units.iter().map(|range| (id, expiry_slot, range)))
     }
 }

@@ -53,6 +53,11 @@ impl Reservations {
         &self.tally
     }
 
+    /// Returns the claims that `author` is known to have reserved and synced.
+    pub fn list_claims(&self, author: ExecutorIndex) -> Vec<(VoteCheck, ClaimNumber)> {
+        self.tally.iter_reservations().filter(|row| row.2.contains(author)).map(|row| (row.0, row.1)).collect()
+    }
+
     /// Returns the claims of the version `check` that this process has reserved, and whether each is synced.
     pub fn iter_own_claims(&self, check: VoteCheck) -> impl Iterator<Item = (ClaimNumber, bool)> {
         let own = self.entries.iter().filter(move |entry| entry.reservation.check == check);

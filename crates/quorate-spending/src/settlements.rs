@@ -6,7 +6,6 @@ use quorate_wire::{AccountId, Claim, SpendingRecord};
 
 use crate::SpendingMeter;
 use crate::range_set::Units;
-use crate::records::create_spent_records;
 
 /// The changes of one pass are applied in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +62,7 @@ impl Settlements {
                 Change::Spend => {
                     account.reserved.remove(range.clone());
                     account.spend_units([range], expiry_slot);
+                    accounts.periods.record_spending(id.period_start_s, 0);
                 }
                 Change::Release => {
                     // The peers may release them a round trip later.
@@ -71,13 +71,14 @@ impl Settlements {
                 }
             }
         }
-        drop(accounts);
         self.changes.retain(|change| matches!(change.0, Change::Defer | Change::Spend));
         self.changes.sort_unstable_by_key(|(_, id, range)| (*id, range.start));
         let ranges = self.changes.drain(..).map(|(_, id, range)| (id, expiry_slot, range));
-        create_spent_records(ranges.coalesce(|left, right| match left.0 == right.0 && left.2.end >= right.2.start {
-            true => Ok((left.0, expiry_slot, left.2.start..left.2.end.max(right.2.end))),
-            false => Err((left, right)),
+        accounts.create_spent_records(ranges.coalesce(|left, right| {
+            match left.0 == right.0 && left.2.end >= right.2.start {
+                true => Ok((left.0, expiry_slot, left.2.start..left.2.end.max(right.2.end))),
+                false => Err((left, right)),
+            }
         }))
     }
 }

@@ -1,14 +1,15 @@
 //! When a starting executor, whose disk may have lost reservations, is *checked*: it may then reserve, and its reports count.
 //!
-//! - It has copied the used units of all peers, or of a quorum of checked ones. The start's own copies usually suffice.
-//!   Otherwise the reports supply the rest, account by account.
+//! - It has copied the used units of a quorum of checked peers, or of all peers while a quorum of the disks has no
+//!   [`SpendingLoss`]. The start's own copies usually suffice. Otherwise the reports supply the rest, account by account.
+//!   They name no intents, so a peer counts only once it has settled the reservations of its first report.
 //! - Or it passes the **coverage check**: the units that it and enough peers for a quorum have spent, and that none of
 //!   them has reserved, number at least the sum of the landed charges. Every quorum then blocks that many units.
 //!
 //! A period that starts after the expiry of all lost reservations needs no check.
 
 use quorate_types::{Cap, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
-use quorate_wire::{AccountId, AccountPage, SpendingCopy, SpendingRecord};
+use quorate_wire::{AccountId, AccountPage, SpendingCopy, SpendingLoss, SpendingRecord};
 
 use crate::Accounts;
 use crate::range_set::{ALL_UNITS, RangeSet};
@@ -18,24 +19,33 @@ use crate::range_set::{ALL_UNITS, RangeSet};
 struct Sources {
     all: ExecutorSet,
     checked: ExecutorSet,
+    /// The unchecked ones that have no loss, and those whose start was overridden.
+    intact: ExecutorSet,
+    overridden: ExecutorSet,
 }
 
 impl Sources {
-    fn add_source(&mut self, peer: ExecutorIndex, is_checked: bool) {
+    fn add_source(&mut self, peer: ExecutorIndex, is_checked: bool, loss: SpendingLoss) {
         self.all.insert(peer);
-        if is_checked {
-            self.checked.insert(peer);
+        match loss {
+            _ if is_checked => self.checked.insert(peer),
+            SpendingLoss::None => self.intact.insert(peer),
+            SpendingLoss::OwnDisk => {}
+            SpendingLoss::AnyDisk => self.overridden.insert(peer),
         }
     }
 
-    fn are_sufficient(self, peers: ExecutorSet, quorum_size: usize) -> bool {
-        self.all == peers || self.checked.len() >= quorum_size
+    fn are_sufficient(self, peers: ExecutorSet, quorum_size: usize, own_loss: SpendingLoss) -> bool {
+        let intact_count = (self.intact | self.checked).len() + usize::from(own_loss == SpendingLoss::None);
+        let is_overridden = own_loss == SpendingLoss::AnyDisk || !(self.overridden - self.checked).is_empty();
+        self.checked.len() >= quorum_size || self.all == peers && intact_count >= quorum_size && !is_overridden
     }
 }
 
 #[derive(Default)]
 pub struct StartCheck {
     sources: Sources,
+    loss: SpendingLoss,
     is_active: bool,
     /// Every lost reservation expires by this slot.
     lost_slot: Slot,
@@ -48,8 +58,9 @@ pub struct StartCheck {
 struct PeerUnits {
     /// The windows of all pages, and of those from after the peer was checked.
     windows: [RangeSet; 2],
-    reserved: RangeSet,
-    reserved_slot: Slot,
+    /// The units that the peer has had reserved in every page so far.
+    unsettled: RangeSet,
+    loss: SpendingLoss,
     /// The units that the peer keeps spent for the coverage check, and has not reserved.
     held: RangeSet,
 }
@@ -72,8 +83,8 @@ impl Accounts {
     fn is_start_checked(&self) -> bool {
         let check = &self.start_check;
         check.is_active
-            && (check.sources.are_sufficient(self.peers, self.quorum_size)
-                || check.lost_time_s.is_some_and(|time_s| self.min_period_start_s > time_s))
+            && (check.sources.are_sufficient(self.peers, self.quorum_size, check.loss)
+                || check.lost_time_s.is_some_and(|time_s| self.periods.get_min_start_s() > time_s))
     }
 
     pub(crate) fn is_checked(&self, id: AccountId) -> bool {
@@ -82,13 +93,40 @@ impl Accounts {
             || self.by_id.get(&id).is_some_and(|account| account.check.has_passed)
     }
 
-    /// Returns whether the present account `id` starts among the discarded ones. A longer `period_s` that arrives late causes it.
-    fn is_discarded_early(&self, id: AccountId) -> bool {
-        (id.period_start_s + 1..=self.verified_time_s).contains(&self.min_period_start_s)
+    pub fn has_unchecked_cap(&self) -> bool {
+        self.iter_present_accounts().any(|(_, id)| !self.is_checked(id))
     }
 
-    pub fn has_unchecked_cap(&self) -> bool {
-        self.iter_present_accounts().any(|(_, id)| !self.is_checked(id) || self.is_discarded_early(id))
+    pub fn get_loss(&self) -> SpendingLoss {
+        self.start_check.loss
+    }
+
+    pub(crate) fn set_loss(&mut self, loss: SpendingLoss) {
+        self.start_check.loss = loss;
+    }
+
+    /// Returns the record that the log must get before the start completes.
+    pub fn record_loss(&mut self, loss: SpendingLoss) -> SpendingRecord {
+        // An override changes nothing for an executor that has every granted claim.
+        if !self.is_checked_everywhere() {
+            self.set_loss(self.get_loss().max(loss));
+        }
+        SpendingRecord::Loss(self.get_loss())
+    }
+
+    /// Ends the loss once the checks have made up for it. Returns the record that the log should get then.
+    pub fn poll_loss_end(&mut self) -> Option<SpendingRecord> {
+        (self.get_loss() != SpendingLoss::None && self.is_checked_everywhere()).then(|| {
+            self.set_loss(SpendingLoss::None);
+            SpendingRecord::Loss(SpendingLoss::None)
+        })
+    }
+
+    fn is_checked_everywhere(&self) -> bool {
+        self.is_start_checked()
+            || self.start_check.lost_time_s.is_some()
+                && !self.has_unchecked_cap()
+                && self.by_id.keys().all(|&id| self.is_checked(id))
     }
 
     /// Returns the caps for which only the checks keep the active executors from a quorum.
@@ -96,7 +134,6 @@ impl Accounts {
         let is_blocked = |&(_, id): &(&Cap, AccountId)| {
             let unchecked = self.by_id.get(&id).map_or(ExecutorSet::EMPTY, |account| account.check.held_for);
             (self.active_peers - unchecked).len() + usize::from(self.is_checked(id)) < self.quorum_size
-                || self.is_discarded_early(id)
         };
         let has_quorum = self.active_peers.len() + 1 >= self.quorum_size;
         self.iter_present_accounts().filter(move |_| has_quorum).filter(is_blocked).map(|(cap, _)| cap)
@@ -107,6 +144,7 @@ impl Accounts {
     pub fn create_copy(&self) -> SpendingCopy {
         SpendingCopy {
             is_checked: self.is_start_checked(),
+            loss: self.get_loss(),
             verified_slot: self.verified_slot.max(self.start_check.lost_slot),
             records: self.create_records(),
         }
@@ -123,16 +161,17 @@ impl Accounts {
         if self.start_check.is_active {
             return Vec::new();
         }
-        let SpendingCopy { is_checked, verified_slot, mut records } = copy;
+        let SpendingCopy { is_checked, loss, verified_slot, mut records } = copy;
         let own = self.sum_position;
         records.retain(|record| match record {
             SpendingRecord::Sums(other, _) => {
                 other.slot > own.slot && (own.slot == 0 || other.gap_time_s <= own.gap_time_s)
             }
-            _ => true,
+            SpendingRecord::Loss(_) => false,
+            SpendingRecord::Spent(_) | SpendingRecord::MinPeriod(_) => true,
         });
         records.iter().for_each(|record| self.apply_record(record));
-        self.start_check.sources.add_source(peer, is_checked && is_peer_active);
+        self.start_check.sources.add_source(peer, is_checked && is_peer_active, loss);
         self.start_check.lost_slot = self.start_check.lost_slot.max(verified_slot);
         records
     }
@@ -156,17 +195,18 @@ impl Accounts {
     }
 
     /// Takes the page of a peer that knows this executor's incarnation toward the check of its account.
-    pub(crate) fn record_page_for_check(&mut self, peer: ExecutorIndex, page: &AccountPage) {
+    pub(crate) fn record_page_for_check(&mut self, peer: ExecutorIndex, page: &AccountPage, loss: SpendingLoss) {
         let own_index = self.own_index;
         let Some(account) = self.by_id.get_mut(&page.spent.account) else { return };
         let units = &mut account.check.peers[peer];
+        let mut settled = RangeSet::from(page.window.clone());
+        settled.remove_all(page.reserved.iter_ranges());
+        let mut new_units = RangeSet::from_iter(page.reserved.iter_ranges());
+        new_units.remove_all(units.windows[0].iter_within(page.window.clone()));
+        units.unsettled.remove_all(settled.iter());
+        units.unsettled.extend(new_units.iter());
         units.windows[..=usize::from(page.is_checked)].iter_mut().for_each(|set| set.insert(page.window.clone()));
-        // The start has copied the reservations of its sources with their intents, which release them.
-        let Sources { all, checked } = self.start_check.sources;
-        if !if page.is_checked { checked } else { all }.contains(peer) {
-            units.reserved.replace_window(page.window.clone(), page.reserved.iter_ranges());
-            units.reserved_slot = units.reserved_slot.max(page.reserved_slot);
-        }
+        units.loss = loss;
         if page.held_for.contains(own_index) {
             units.held.replace_window(page.window.clone(), page.spent.ranges.iter_ranges());
             units.held.remove_all(page.reserved.iter_ranges());
@@ -179,17 +219,16 @@ impl Accounts {
         let Some(account) = self.by_id.get_mut(&id) else { return false };
         let mut sources = self.start_check.sources;
         for peer in self.peers.iter() {
-            let [all, checked] = account.check.peers[peer].windows.each_ref().map(|set| *set == ALL_UNITS.into());
-            if all {
-                sources.add_source(peer, checked);
+            let units = &account.check.peers[peer];
+            let [all, checked] = units.windows.each_ref().map(|set| *set == ALL_UNITS.into());
+            if all && units.unsettled.is_empty() {
+                sources.add_source(peer, checked, units.loss);
             }
         }
-        if !has_coverage && !sources.are_sufficient(self.peers, self.quorum_size) {
+        if !has_coverage && !sources.are_sufficient(self.peers, self.quorum_size, self.start_check.loss) {
             return false;
         }
-        for units in std::mem::take(&mut account.check.peers).into_iter().filter(|_| !has_coverage) {
-            account.spend_units(units.reserved.iter(), units.reserved_slot);
-        }
+        account.check.peers = Default::default();
         account.check.has_passed = true;
         account.comparison.discard_absences();
         self.round += 1;

@@ -107,8 +107,7 @@ impl Accounts {
     }
 
     pub(crate) fn raise_min_period(&mut self, start_s: u64) {
-        if start_s > self.min_period_start_s {
-            self.min_period_start_s = start_s;
+        if self.periods.raise_min_start(start_s) {
             self.by_id.retain(|id, _| id.period_start_s >= start_s);
         }
     }
@@ -128,7 +127,7 @@ impl Accounts {
     }
 
     pub fn list_usage(&self) -> Vec<CapUsage> {
-        let period = self.schedule.find_period(self.verified_time_s);
+        let period = self.periods.find_period(self.verified_time_s);
         let to_usage = |cap: &Cap| {
             let id = AccountId { period_start_s: period.start, cap: cap.budget.to_cap_id() };
             let (account, sum) = (self.by_id.get(&id), self.find_sum(id));

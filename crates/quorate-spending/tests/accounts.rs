@@ -60,8 +60,12 @@ impl Executor {
     }
 
     fn try_reserve(&self, units: Range<u64>, expiry_slot: Slot) -> Option<Reservations> {
+        self.try_reserve_in_period(0, units, expiry_slot)
+    }
+
+    fn try_reserve_in_period(&self, period_start_s: u64, units: Range<u64>, expiry_slot: Slot) -> Option<Reservations> {
         let range = ClaimedRange { cap: BUDGET.to_cap_id(), start: units.start, length: units.end - units.start };
-        let claim = Claim { attempt: 0, period_start_s: 0, ranges: [range][..].into() };
+        let claim = Claim { attempt: 0, period_start_s, ranges: [range][..].into() };
         let (number, check) = (claim.compute_number(), decode_value(&mut &[0; 8][..]).unwrap());
         let reservation = Reservation { check, signature_head: (&SIGNATURE).into(), expiry_slot, claim };
         let mut reservations = Reservations::default();
@@ -259,29 +263,47 @@ fn provisional_charge_is_not_summed() {
 }
 
 #[test]
-#[should_panic(expected = "the present period admits nothing")]
-fn known_issue_period_that_starts_among_the_discarded_ones_admits_nothing() {
+fn period_that_starts_among_the_discarded_ones_admits_its_cap() {
     let executor = Executor::start(0, 10, 0..5);
     let create_period_landing =
         |period_start_s| create_landing(15, Some(Charge { period_start_s, ..create_charge(1) }));
     executor.verify_blocks(15, &[100, 200].map(create_period_landing));
-    assert!(!executor.meter.lock_accounts().has_unchecked_cap(), "the verified block precedes the discarded periods");
-    executor.meter.lock_accounts().set_verified_block(16, 200);
-    assert!(executor.meter.lock_accounts().has_unchecked_cap());
-    assert!(executor.try_reserve(0..1, EXPIRY_SLOT).is_some(), "the present period admits nothing");
+    let (mut accounts, mut charge) = (executor.meter.lock_accounts(), create_charge(1));
+    accounts.set_verified_block(16, 200);
+    accounts.date_charge(&mut charge);
+    assert!(!accounts.has_unchecked_cap() && accounts.may_reserve_charge(&charge, EXPIRY_SLOT), "charge={charge:?}");
 }
 
 #[test]
-#[should_panic(expected = "the released units stay blocked")]
-fn known_issue_reservation_that_a_starting_quorum_copies_from_reports_is_never_released() {
-    let mut executors = start_cluster(10);
-    let mut reservations = executors[4].try_reserve(0..3, EXPIRY_SLOT).unwrap();
-    (0..3).for_each(|index| executors[index] = Executor::start(index, 10, 0..3));
-    exchange_reports(&mut executors, &[0, 1, 2, 3, 4]);
-    let mut settlements = Settlements::default();
-    reservations.release_versions(&mut settlements, |_| true);
-    settlements.apply_changes(&executors[4].meter);
-    executors.iter().for_each(|executor| executor.verify_blocks(EXPIRY_SLOT, &[]));
-    (0..3).for_each(|_| exchange_reports(&mut executors, &[0, 1, 2, 3, 4]));
-    assert_eq!(executors[0].count_blocked_units().unwrap(), 0, "the released units stay blocked");
+fn open_reservation_keeps_an_overlapping_period_from_admitting_a_second_cap() {
+    // The reservation is in the period from the first time, and the new schedule gives the second.
+    for (period_s, start_s, new_period_s, new_start_s) in [(100, 100, 10, 150), (10, 150, 100, 100)] {
+        let executor = Executor::start(0, 10, 0..5);
+        let set_period = |period_s| {
+            let caps = vec![Cap { name: "cap".into(), budget: BUDGET, maximum: 10 }];
+            executor.meter.set_caps(PeriodCaps { schedule: quorate_types::PeriodSchedule { period_s }, caps });
+        };
+        set_period(period_s);
+        let _open = executor.try_reserve_in_period(start_s, 0..1, EXPIRY_SLOT).unwrap();
+        set_period(new_period_s);
+        assert!(executor.try_reserve_in_period(new_start_s, 0..1, EXPIRY_SLOT).is_none(), "period_s={period_s}");
+        assert!(executor.try_reserve_in_period(200, 0..1, EXPIRY_SLOT).is_some(), "period_s={period_s}");
+    }
+}
+
+#[test]
+fn starting_quorum_waits_for_the_reservations_in_reports_and_keeps_only_the_spent_ones() {
+    for has_landed in [false, true] {
+        let mut executors = start_cluster(10);
+        let mut reservations = executors[4].try_reserve(0..3, EXPIRY_SLOT).unwrap();
+        (0..3).for_each(|index| executors[index] = Executor::start(index, 10, 0..3));
+        exchange_reports(&mut executors, &[0, 1, 2, 3, 4]);
+        assert_eq!(executors[0].count_blocked_units(), None);
+        let mut settlements = Settlements::default();
+        reservations.release_versions(&mut settlements, |_| !has_landed);
+        reservations.spend_all(&mut settlements);
+        settlements.apply_changes(&executors[4].meter);
+        exchange_reports(&mut executors, &[0, 1, 2, 3, 4]);
+        assert_eq!(executors[0].count_blocked_units(), Some(if has_landed { 3 } else { 0 }));
+    }
 }

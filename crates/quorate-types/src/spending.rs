@@ -68,24 +68,16 @@ pub struct Cap {
     pub maximum: u64,
 }
 
-/// The last period before a change of `period_s`. The first period of the new length starts at `end_s`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeriodChange {
-    pub start_s: u64,
-    pub end_s: u64,
-}
-
 /// Divides Unix time into periods.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeriodSchedule {
     /// Periods start at its multiples. It is not zero.
     pub period_s: u64,
-    pub change: Option<PeriodChange>,
 }
 
 impl Default for PeriodSchedule {
     fn default() -> Self {
-        Self { period_s: 24 * 60 * 60, change: None }
+        Self { period_s: 24 * 60 * 60 }
     }
 }
 
@@ -93,19 +85,7 @@ impl PeriodSchedule {
     /// Returns the period that contains `time_s`.
     pub fn find_period(&self, time_s: u64) -> std::ops::Range<u64> {
         let start_s = time_s - time_s % self.period_s;
-        match self.change {
-            Some(change) if time_s < change.end_s => change.start_s..change.end_s,
-            change => start_s.max(change.map_or(0, |change| change.end_s))..start_s.saturating_add(self.period_s),
-        }
-    }
-
-    /// Returns the schedule in which the period of `now_s` keeps its end, and the later ones have `period_s`.
-    pub fn change_period(self, period_s: u64, now_s: u64) -> Self {
-        if period_s == self.period_s {
-            return self;
-        }
-        let period = self.find_period(now_s);
-        Self { period_s, change: Some(PeriodChange { start_s: period.start, end_s: period.end }) }
+        start_s..start_s.saturating_add(self.period_s)
     }
 }
 
@@ -118,17 +98,6 @@ pub struct PeriodCaps {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn new_period_length_applies_from_the_end_of_the_present_period() {
-        let daily = PeriodSchedule { period_s: 100, change: None };
-        let shorter = daily.change_period(30, 215);
-        let periods = [215, 299, 300, 330].map(|time_s| shorter.find_period(time_s));
-        assert_eq!(periods, [200..300, 200..300, 300..330, 330..360]);
-        let longer = shorter.change_period(1_000, 250);
-        assert_eq!([250, 300, 1_000].map(|time_s| longer.find_period(time_s)), [200..300, 300..1_000, 1_000..2_000]);
-        assert_eq!(longer.change_period(1_000, 5_000), longer);
-    }
 
     #[test]
     fn budgets_have_distinct_ids_and_only_fees_are_charged_after_a_failure() {

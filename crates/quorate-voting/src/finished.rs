@@ -133,7 +133,8 @@ impl Finished {
             && let Some((version, excluded)) = self.own_version.zip(self.first_exclusions)
         {
             let record = Box::new(Record { ballots: smallvec![Some(Vote { version, excluded })], close: None });
-            let message = Message::Record { terms: context.header.get_terms(), author: None, record };
+            let message =
+                Message::Record { terms: context.header.get_terms(), author: None, record, claims: Vec::new() };
             context.send_with_delivery(ExecutorSet::from_index(author), message, Delivery::REPAIR);
         }
     }

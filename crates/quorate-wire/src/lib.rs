@@ -52,8 +52,8 @@ pub use packet::PacketCodec;
 pub use persistent_state::{Coverage, InheritedDamage, PersistentState};
 use serde::Serialize;
 pub use spending::{
-    AccountId, AccountPage, Claim, ClaimedRange, LandedSum, PackedRanges, Reservation, SpendingCopy, SpendingRecord,
-    SpendingReport, SpentUnits, SumPosition,
+    AccountId, AccountPage, Claim, ClaimedRange, LandedSum, PackedRanges, Reservation, SpendingCopy, SpendingLoss,
+    SpendingRecord, SpendingReport, SpentUnits, SumPosition,
 };
 pub use stop_history::{StopHistory, StopId};
 pub use summary::{RequestSummary, SignatureHead};

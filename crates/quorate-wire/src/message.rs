@@ -77,8 +77,14 @@ pub enum Message {
     CompactOutcome { prefix: KeyPrefix, check: VoteCheck, report: LandingReport },
     /// The sender has synced the intent's outcome.
     OutcomeAcknowledgement { head: KeyHead },
-    /// The sender's record, or with `author` a record that it forwards.
-    Record { terms: IntentTerms, author: Option<(ExecutorIndex, Incarnation)>, record: Box<Record> },
+    /// The sender's record, or with `author` a record that it forwards. `claims` are the author's synced reservations, so
+    /// that nobody counts a vote without learning that it needs a grant.
+    Record {
+        terms: IntentTerms,
+        author: Option<(ExecutorIndex, Incarnation)>,
+        record: Box<Record>,
+        claims: Vec<(VoteCheck, ClaimNumber)>,
+    },
     /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement.
     Outcome { outcome: Box<Outcome>, is_synced: bool, is_ingress: bool },
     /// Asks for the outcome, and with `needs_records` for the requests and records of an unfinished intent.

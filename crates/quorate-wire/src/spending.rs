@@ -65,6 +65,13 @@ impl Claim {
             && charge.amounts.iter().all(|&(cap, amount)| amount == count_units(cap))
     }
 
+    /// Returns the charge that the claim covers exactly.
+    pub fn to_charge(&self) -> Charge {
+        let sum_ranges = |ranges: &[ClaimedRange]| (ranges[0].cap, ranges.iter().map(|range| range.length).sum());
+        let amounts = self.ranges.chunk_by(|left, right| left.cap == right.cap).map(sum_ranges).collect();
+        Charge { period_start_s: self.period_start_s, amounts }
+    }
+
     pub(super) fn validate(&self) -> Result<(), DecodeError> {
         check_range("range_count", self.ranges.len(), Self::MAX_RANGE_COUNT)?;
         let mut previous_end = (CapId(0), 0);
@@ -120,6 +127,8 @@ impl FromIterator<Range<u64>> for PackedRanges {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpentUnits {
     pub account: AccountId,
+    /// The end of the account's period, or zero if the author knows none.
+    pub period_end_s: u64,
     /// The latest expiry of the versions for which they were reserved.
     pub expiry_slot: Slot,
     pub ranges: PackedRanges,
@@ -140,6 +149,18 @@ pub struct SumPosition {
     pub gap_time_s: u64,
 }
 
+/// Why an executor may lack granted claims. It lasts until the executor is checked in every account, also across restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SpendingLoss {
+    /// Its disk may still be stale without looking so.
+    #[default]
+    None,
+    /// Its disk was empty or damaged at a start.
+    OwnDisk,
+    /// An operator has overridden its start, so any number of disks may be lost.
+    AnyDisk,
+}
+
 /// A part of an executor's state of the caps.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SpendingRecord {
@@ -149,6 +170,8 @@ pub enum SpendingRecord {
     Sums(SumPosition, Vec<(AccountId, Option<LandedSum>)>),
     /// The executor has discarded the accounts of the periods that start before this time, and reserves nothing in them.
     MinPeriod(u64),
+    /// Replaces the earlier value.
+    Loss(SpendingLoss),
 }
 
 /// What a source gives a starting peer, beside the reservations of its unfinished intents.
@@ -156,6 +179,7 @@ pub enum SpendingRecord {
 pub struct SpendingCopy {
     /// The source may reserve in every account.
     pub is_checked: bool,
+    pub loss: SpendingLoss,
     /// Whatever reservation the source has lost expires by this slot.
     pub verified_slot: Slot,
     pub records: Vec<SpendingRecord>,
@@ -167,8 +191,6 @@ pub struct AccountPage {
     pub window: Range<u64>,
     pub spent: SpentUnits,
     pub reserved: PackedRanges,
-    /// The latest expiry of any reservation that the sender has had in the account.
-    pub reserved_slot: Slot,
     /// The sender has made up for whatever its disk lost of the account, and may reserve in it.
     pub is_checked: bool,
     /// The unchecked peers for whose coverage checks the sender keeps every spent unit.
@@ -182,6 +204,7 @@ pub struct SpendingReport {
     /// The sender no longer reserves for a version that expires by this slot.
     pub verified_slot: Slot,
     pub min_period_start_s: u64,
+    pub loss: SpendingLoss,
     /// The sender's round at its own index, and elsewhere the newest round that it has heard from each peer.
     pub rounds: [u64; MAX_EXECUTOR_COUNT],
     pub pages: Vec<AccountPage>,

@@ -28,19 +28,6 @@ pub struct PendingChanges {
     new_tokens: Vec<(String, Token)>,
 }
 
-impl PendingChanges {
-    /// Continues the period of the last of `superseded`, which are in the order of their ids, instead of that of the directory's
-    /// document `own`. Returns whether that resets a cap of a document that may be in force.
-    pub fn inherit_period(&mut self, own: &SignedDocument, superseded: &[SignedDocument]) -> bool {
-        let (limits, now_s) = (&mut self.content.limits, get_unix_time_s());
-        let Some(newest) = superseded.last() else { return false };
-        limits.inherit_period(&newest.limits, now_s);
-        let is_own_replaced = superseded.iter().any(|other| other.get_lineage().covers(own.get_id()));
-        let mut documents = superseded.iter().chain((!is_own_replaced).then_some(own));
-        documents.any(|document| document.limits.is_period_reset_by(limits, now_s))
-    }
-}
-
 impl ClusterDirectory {
     /// Reads `cluster.toml`, and writes nothing.
     pub fn read_pending_changes(&self) -> Result<PendingChanges, ConfigError> {
@@ -79,8 +66,7 @@ impl ClusterDirectory {
             files.push(own_file);
         }
         let new_tokens = update_tokens(&mut content.tokens, &file.tokens)?;
-        let previous_limits = std::mem::replace(&mut content.limits, file.limits);
-        content.limits.inherit_period(&previous_limits, get_unix_time_s());
+        content.limits = file.limits;
         content.validate()?;
         let document = self.get_document();
         let (changes, increases) = (document.list_changes(&content), document.list_increases(&content));

@@ -99,7 +99,7 @@ impl Limits {
         keys.into_iter().map(|key| format!("limits.{key}")).collect()
     }
 
-    pub(super) fn has_caps(&self) -> bool {
+    fn has_caps(&self) -> bool {
         let has_own_caps = |limits: &Self| *limits != limits.remove_caps();
         has_own_caps(self) || self.tokens.keys().any(|name| has_own_caps(&self.resolve_token(name)))
     }
@@ -113,7 +113,7 @@ impl Limits {
 
     /// Returns the limits of one transaction of the token `name`, and the token's own caps.
     fn resolve_token(&self, name: &str) -> Self {
-        let inherited = Self { tokens: BTreeMap::new(), period_change: None, ..self.remove_caps() };
+        let inherited = Self { tokens: BTreeMap::new(), ..self.remove_caps() };
         self.tokens.get(name).map_or(inherited.clone(), |own| own.apply_to(&inherited))
     }
 
@@ -143,7 +143,6 @@ impl Limits {
             max_fee_lamports: self.max_fee_lamports.min(other.max_fee_lamports),
             max_transfer_lamports: self.max_transfer_lamports.min(other.max_transfer_lamports),
             period_s: self.period_s,
-            period_change: self.period_change,
             max_fee_lamports_per_period: intersect_maximums(
                 &self.max_fee_lamports_per_period,
                 &other.max_fee_lamports_per_period,

@@ -76,7 +76,7 @@ impl PolicyTable {
             .map(|(name, own)| (TokenId::from_name(name), own.apply_to(&limits)))
             .map(|(token, limits)| (token, create_policy(Some(token), limits)))
             .collect();
-        let schedule = limits.get_schedule();
+        let schedule = quorate_types::PeriodSchedule { period_s: limits.period_s };
         let default_policy = create_policy(None, limits);
         Ok(Self { default_policy, token_policies, period_caps: PeriodCaps { schedule, caps } })
     }
@@ -88,7 +88,6 @@ impl PolicyTable {
         }
         let period = self.period_caps.schedule.find_period(times_ms.start() / 1000);
         charge.period_start_s = period.start;
-        // A changed period also has the blocks before its start, which the operator's clock has set.
         times_ms.end() / 1000 < period.end
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use quorate_types::{PeriodChange, PeriodSchedule};
 use serde::de::Error;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -49,9 +48,6 @@ pub struct Limits {
     /// The length of the period of all caps. Periods start at multiples of it in Unix time.
     #[serde(skip_serializing_if = "is_default_period")]
     pub period_s: u64,
-    /// Only the cluster document has it; see [`Limits::inherit_period`].
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub period_change: Option<PeriodChange>,
     pub max_fee_lamports_per_period: Option<u64>,
     pub max_transfer_lamports_per_period: Option<u64>,
     /// Of a program with an entry, only these instructions may be called.
@@ -98,7 +94,6 @@ impl Default for Limits {
             max_fee_lamports: 1_000_000,
             max_transfer_lamports: 1_000_000_000,
             period_s: DEFAULT_PERIOD_S,
-            period_change: None,
             max_fee_lamports_per_period: None,
             max_transfer_lamports_per_period: None,
             allowed_instructions: BTreeMap::new(),
@@ -106,35 +101,6 @@ impl Default for Limits {
             mints: BTreeMap::new(),
             tokens: BTreeMap::new(),
         }
-    }
-}
-
-impl Limits {
-    /// Makes these limits succeed `previous` at the Unix time `now_s`. If those have a cap, its period keeps its end.
-    /// Otherwise a new `period_s` starts a period at `now_s`, because the executors may have discarded the earlier ones.
-    pub fn inherit_period(&mut self, previous: &Self, now_s: u64) {
-        self.period_change = if previous.has_caps() || self.period_s == previous.period_s {
-            previous.get_schedule().change_period(self.period_s, now_s).change
-        } else {
-            // The caller rejects `period_s = 0` afterwards.
-            let schedule = PeriodSchedule { period_s: self.period_s.max(1), change: None };
-            Some(PeriodChange { start_s: now_s, end_s: schedule.find_period(now_s).end })
-        };
-    }
-
-    /// Returns whether `newer` puts the Unix time `now_s` into another period, in which a cap of these limits is unused.
-    pub fn is_period_reset_by(&self, newer: &Self, now_s: u64) -> bool {
-        let [start_s, new_start_s] = [self, newer].map(|limits| limits.get_schedule().find_period(now_s).start);
-        self.has_caps() && start_s != new_start_s
-    }
-
-    pub(super) fn get_schedule(&self) -> PeriodSchedule {
-        PeriodSchedule { period_s: self.period_s, change: self.period_change }
-    }
-
-    /// Returns the values that an operator writes.
-    pub fn remove_period_change(&self) -> Self {
-        Self { period_change: None, ..self.clone() }
     }
 }
 
@@ -146,7 +112,7 @@ impl TryFrom<Map<String, Value>> for TokenLimits {
     type Error = serde_json::Error;
 
     fn try_from(table: Map<String, Value>) -> Result<Self, Self::Error> {
-        if let Some(key) = ["period_s", "period_change", "token"].into_iter().find(|key| table.contains_key(*key)) {
+        if let Some(key) = ["period_s", "token"].into_iter().find(|key| table.contains_key(*key)) {
             return Err(Self::Error::custom(format_args!("unknown field `{key}`: only [limits] has it")));
         }
         let table = Value::Object(table);

@@ -64,13 +64,3 @@ fn charge_has_the_amounts_of_the_caps_of_the_cluster_and_the_token_in_the_period
         assert_eq!(build(create_token_limits(), token), BuiltTransaction { charge: Charge::default(), ..capped });
     }
 }
-
-#[test]
-fn new_period_length_waits_for_the_end_of_the_period_only_if_there_was_a_cap() {
-    for (previous, expected) in [(create_limits(), 120..180), (Limits::default(), 130..1_000)] {
-        let mut limits = Limits { period_s: 1_000, ..create_limits() };
-        limits.inherit_period(&previous, 130);
-        let builder = create_builder(limits);
-        assert_eq!(builder.get_message_builder().get_period_caps().schedule.find_period(170), expected);
-    }
-}

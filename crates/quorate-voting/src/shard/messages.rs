@@ -76,7 +76,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             Message::Request { request, is_ingress } => self.load_and_update(request.key, |intent, context| {
                 intent.handle_peer_request(context, sender, request, is_ingress);
             }),
-            Message::Record { terms, author, record } => {
+            Message::Record { terms, author, record, claims } => {
                 let (author, incarnation) = author.unwrap_or((sender, self.shared.membership.incarnations.0[sender]));
                 if self.shared.cluster.peers.contains(author)
                     && self.shared.membership.incarnations.is_current(author, incarnation)
@@ -84,6 +84,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     self.load_and_update(terms.key, |intent, context| {
                         context.header.update_kind(terms.kind);
                         context.header.update_deadline(terms.deadline_ms);
+                        claims
+                            .iter()
+                            .for_each(|&(check, number)| intent.count_reservation(context, author, check, number));
                         intent.handle_record(context, author, &record);
                     });
                 }

@@ -1,8 +1,8 @@
 //! The requests for one intent, and this executor's builds of them.
 
 use quorate_rules::{RefusedRequest, Tally, Version};
-use quorate_types::{BuildError, MAX_EXECUTOR_COUNT, RefusalReason, Request, RequestHash, TokenId};
-use quorate_wire::{RequestSummary, RequestTag, VoteCheck};
+use quorate_types::{BuildError, BuiltTransaction, MAX_EXECUTOR_COUNT, RefusalReason, Request, RequestHash, TokenId};
+use quorate_wire::{Claim, RequestSummary, RequestTag, VoteCheck};
 use smallvec::SmallVec;
 
 use crate::build_result::BuildNumber;
@@ -60,6 +60,19 @@ impl Candidates {
             };
             if !self.summaries.iter().any(is_covered_by) {
                 self.summaries.push(summary.clone());
+            }
+        }
+    }
+
+    /// Adds the caps of `claim` that this executor's document lacks to the charge of its build `check`.
+    pub fn adopt_caps(&mut self, check: VoteCheck, claim: &Claim) {
+        for candidate in &mut self.list {
+            if let Build::Built(BuiltTransaction { charge, .. }, own) = &mut candidate.build
+                && *own == check
+                && claim.ranges.iter().any(|range| charge.amounts.iter().all(|amount| amount.0 != range.cap))
+                && (charge.is_empty() || claim.covers_charge(charge))
+            {
+                *charge = claim.to_charge();
             }
         }
     }

@@ -365,6 +365,7 @@ impl Voting {
         if !self.claims.add_proposal(check, &claim) {
             return;
         }
+        context.queries.get_spending().record_peer_claim();
         context.shared.settlements.avoid_claim(&claim);
         let receivers = if is_issuer { relay::find_relay_receivers(context, sender) } else { ExecutorSet::EMPTY };
         if !receivers.is_empty() {
@@ -386,6 +387,9 @@ impl Voting {
         let own_index = context.shared.cluster.get_own_index();
         if !context.is_open() || self.records.get_tally().get_closed().contains(own_index) {
             return context.header.timers.stop(Timer::Claim);
+        }
+        for proposal in self.claims.proposals.iter().filter(|proposal| proposal.is_reserved.is_none()) {
+            self.candidates.adopt_caps(proposal.check, &proposal.claim);
         }
         let (mut due_us, mut refused_hashes) = (u64::MAX, SmallVec::<[_; 1]>::new());
         for candidate in self.candidates.as_slice().iter().filter(|candidate| candidate.is_shared) {
@@ -430,10 +434,15 @@ impl Voting {
 
     /// Returns whether the certificate lacks a grant. The intent's claims are then advanced again.
     pub(super) fn poll_missing_grant(&mut self, context: &mut Context) -> bool {
-        let check = self.certificate.map(|certificate| VoteCheck::new(&certificate.version));
-        let candidate = check.and_then(|check| self.candidates.find_by_check(check));
-        let Some((_, check)) = candidate.and_then(Candidate::find_charged_build) else { return false };
-        if self.records.reservations.get_tally().find_grant(check).is_some() {
+        let Some(check) = self.certificate.map(|certificate| VoteCheck::new(&certificate.version)) else {
+            return false;
+        };
+        let (candidate, tally) = (self.candidates.find_by_check(check), self.records.reservations.get_tally());
+        // A voter's reservation shows a cap that this executor's document lacks.
+        let is_charged = |candidate: &Candidate| {
+            candidate.find_charged_build().is_some() || tally.iter_reservations().any(|row| row.0 == check)
+        };
+        if !candidate.is_some_and(is_charged) || tally.find_grant(check).is_some() {
             return false;
         }
         self.submission.skip_turns(context.now_us);
@@ -441,6 +450,12 @@ impl Voting {
             context.header.timers.set(Timer::Claim, context.now_us + context.compute_reply_timeout_us());
         }
         true
+    }
+
+    /// Returns whether this executor or a voter has a cap.
+    pub(super) fn may_need_grant(&self, context: &Context) -> bool {
+        context.queries.get_spending().has_had_caps()
+            || self.records.reservations.get_tally().iter_reservations().next().is_some()
     }
 
     /// Logs the reservations that no vote has taken along, if a grant may need them.

@@ -125,7 +125,10 @@ impl Exchange {
         self.unmatched.retain(|&mut CompactMessage { sender, check, content, received_us }| {
             let candidate = candidates.find_by_check(check);
             match content {
-                CompactContent::Vote { round, follows_skips, excluded, .. } => {
+                CompactContent::Vote { round, follows_skips, excluded, claim } => {
+                    if let Some(number) = claim {
+                        records.reservations.count_peer(&context.shared.cluster.quorums, sender, check, number);
+                    }
                     let find_tallied = || {
                         records
                             .get_tally()

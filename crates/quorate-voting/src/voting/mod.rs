@@ -418,7 +418,7 @@ impl Voting {
     fn open_attribution(&mut self, context: &Context) {
         if self.attribution.is_none()
             && let Some(byte_certificate) = self.get_tally().find_byte_certificate(&context.shared.cluster.quorums)
-            && !context.queries.get_spending().has_had_caps()
+            && !self.may_need_grant(context)
         {
             self.attribution = Some(Box::new(OpenAttribution { byte_certificate, receipt: None }));
         }

@@ -301,18 +301,19 @@ impl Records {
             let is_own = index == context.shared.cluster.get_own_index();
             let author = (!is_own).then(|| (index, context.shared.membership.incarnations.0[index]));
             let (terms, record) = (context.header.get_terms(), Box::new(self.tally.get_record(index)));
-            context.send_message(receivers - ExecutorSet::from_index(index), Message::Record { terms, author, record });
+            let message = Message::Record { terms, author, record, claims: self.reservations.list_claims(index) };
+            context.send_message(receivers - ExecutorSet::from_index(index), message);
         }
-        self.send_reservations(context, receivers, authors);
+        self.send_reservations(context, receivers, authors - self.tally.get_authors());
     }
 
     /// Sends the synced reservations of `authors`.
     pub fn send_reservations(&self, context: &mut Context, receivers: ExecutorSet, authors: ExecutorSet) {
-        let list_rows = || self.reservations.get_tally().iter_reservations();
-        for index in (list_rows().fold(ExecutorSet::EMPTY, |union, row| union | row.2) & authors).iter() {
+        let rows = self.reservations.get_tally().iter_reservations();
+        for index in (rows.fold(ExecutorSet::EMPTY, |union, row| union | row.2) & authors).iter() {
             let is_own = index == context.shared.cluster.get_own_index();
             let author = (!is_own).then(|| (index, context.shared.membership.incarnations.0[index]));
-            let claims = list_rows().filter(|row| row.2.contains(index)).map(|row| (row.0, row.1)).collect();
+            let claims = self.reservations.list_claims(index);
             let message = Message::Reservations { key: context.header.key, author, claims };
             context.send_message(receivers - ExecutorSet::from_index(index), message);
         }

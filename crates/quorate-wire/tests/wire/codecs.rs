@@ -40,7 +40,7 @@ proptest! {
             prop_assert_eq!(LogRecord::decode(&bytes), Ok(log_record));
         }
         let outcome = Message::Outcome { outcome: Box::new(outcome), is_synced: true, is_ingress: false };
-        for frame in [Message::Record { terms, author: None, record: Box::new(record) }, outcome].map(Frame::Message) {
+        for frame in [Message::Record { terms, author: None, record: Box::new(record), claims: Vec::new() }, outcome].map(Frame::Message) {
             prop_assert_eq!(decode_frame(&mut &encode_frame(&frame)[..], 5), Ok(frame));
         }
     }
@@ -82,6 +82,7 @@ fn value_that_a_shard_uses_as_an_index_is_checked() {
             terms: IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms: 0 },
             author: Some((author, Incarnation::default())),
             record,
+            claims: Vec::new(),
         }
     };
     let body = vec![0; Request::MAX_BODY_BYTES + 1].into();

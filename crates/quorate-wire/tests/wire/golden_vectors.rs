@@ -14,9 +14,9 @@ use quorate_types::{
 use quorate_wire::{
     AccountId, AccountPage, CatchUpReply, CatchUpRequest, Claim, ClaimedRange, CloseQuery, Coverage, EpochStatus,
     Frame, HeaderCodec, Heartbeat, HeartbeatExtension, IntentTerms, LandedSum, LandingReport, LogRecord, Message,
-    PersistentState, Phase, PinReport, RequestSummary, Reservation, Selection, SpendingRecord, SpendingReport,
-    SpentUnits, StopHistory, StopStatus, StorePosition, SumPosition, TransferReply, TransferRequest, VoteCheck,
-    decode_frame, encode_value,
+    PersistentState, Phase, PinReport, RequestSummary, Reservation, Selection, SpendingLoss, SpendingRecord,
+    SpendingReport, SpentUnits, StopHistory, StopStatus, StorePosition, SumPosition, TransferReply, TransferRequest,
+    VoteCheck, decode_frame, encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -116,7 +116,7 @@ fn create_claim() -> Claim {
 
 fn create_spent_units() -> SpentUnits {
     let account = AccountId { period_start_s: 18, cap: CapId(1) };
-    SpentUnits { account, expiry_slot: 308, ranges: [3..5, 20..39].into_iter().collect() }
+    SpentUnits { account, period_end_s: 24, expiry_slot: 308, ranges: [3..5, 20..39].into_iter().collect() }
 }
 
 /// Returns one frame of each kind.
@@ -146,7 +146,7 @@ pub fn list_frames() -> Vec<Frame> {
             },
         },
         Message::OutcomeAcknowledgement { head: key.into() },
-        Message::Record { terms: TERMS, author, record },
+        Message::Record { terms: TERMS, author, record, claims: vec![(check, create_claim().compute_number())] },
         Message::Outcome { outcome: Box::new(create_outcome()), is_synced: true, is_ingress: false },
         Message::Query { key, needs_records: true, is_ingress: false, query_id: 7 },
         Message::PrefixQuery { prefix },
@@ -193,12 +193,17 @@ pub fn list_frames() -> Vec<Frame> {
         window: 0..50,
         spent: create_spent_units(),
         reserved: [5..6, 40..42].into_iter().collect(),
-        reserved_slot: 309,
         is_checked: true,
         held_for: ExecutorSet(0b10),
         sum: Some(LandedSum { slot: 299, amount: 2 }),
     };
-    let spending = SpendingReport { verified_slot: 299, min_period_start_s: 17, rounds: [7; 7], pages: vec![page] };
+    let spending = SpendingReport {
+        verified_slot: 299,
+        min_period_start_s: 17,
+        loss: SpendingLoss::OwnDisk,
+        rounds: [7; 7],
+        pages: vec![page],
+    };
     messages
         .into_iter()
         .map(Frame::Message)

@@ -39,9 +39,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         check_superseding(&cluster, foreign, arguments.supersede)?;
         check_increases(&foreign.list_increases(&pending.content), arguments.allow_increase)?;
     }
-    if pending.inherit_period(cluster.get_document(), &foreign_documents) {
-        check_increases(&["limits.period_s".into()], arguments.allow_increase)?;
-    }
     if pending.changes.is_empty() && foreign_documents.is_empty() {
         print_line("cluster.toml has no changes.")?;
     }

@@ -9,9 +9,13 @@ fn get_token() -> TokenId {
     TokenId::from_name("capped")
 }
 
+pub fn create_cap(maximum: u64) -> CapSettings {
+    CapSettings { token: Some(get_token()), maximum, period_s: 86_400 }
+}
+
 /// A transaction transfers 1 to 3.
 pub fn start_capped_world(settings: Settings, maximum: u64) -> World {
-    start_world(Settings { cap: Some(CapSettings { token: Some(get_token()), maximum, period_s: 86_400 }), ..settings })
+    start_world(Settings { cap: Some(create_cap(maximum)), ..settings })
 }
 
 pub fn create_capped_trigger(world: &World, intent_number: u64, ingress: ExecutorIndex) -> Trigger {

@@ -252,7 +252,7 @@ fn lose_two_of_three_members() -> World {
     world
 }
 
-fn force_recovery(world: &mut World, targets: ExecutorSet) -> bool {
+pub fn force_recovery(world: &mut World, targets: ExecutorSet) -> bool {
     (0..20).any(|_| {
         world.force_recovery(targets);
         world.wait_until(SECOND, |world| world.find_active_executors() == targets)

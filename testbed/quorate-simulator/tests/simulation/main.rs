@@ -4,6 +4,7 @@ mod answers;
 mod bare_quorum;
 mod bookkeeping;
 mod builds;
+mod cap_changes;
 mod cap_claims;
 mod cap_faults;
 mod chain;

@@ -1,0 +1,116 @@
+//! A cap holds while documents differ or arrive late, and after a quorum of disks is lost.
+
+use quorate_simulator::{CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_types::ExecutorIndex;
+
+use crate::cap_claims::{create_cap, create_capped_trigger, start_capped_world, sum_transfers};
+use crate::fixture::*;
+
+const MAXIMUM: u64 = 12;
+
+/// Asks for at least twice [`MAXIMUM`] within 3 s, and returns the amount that lands.
+fn overdraw_cap(world: &mut World, ingresses: &[ExecutorIndex]) -> u64 {
+    let (earlier_sum, first_number) = (sum_transfers(world), world.get_time_us());
+    for (number, &ingress) in (first_number..first_number + 30).zip(ingresses.iter().cycle()) {
+        let pin = quorate_simulator::Pin::Default(-1 - (number as i64 % 3));
+        world.fire_trigger(&Trigger { pin, ..create_capped_trigger(world, number, ingress) });
+        world.run_for(80 * MS);
+    }
+    world.run_for(600 * MS);
+    sum_transfers(world) - earlier_sum
+}
+
+/// Each certificate has D, E and one executor with the cap, which hears nothing of the other two's intents.
+#[test]
+fn first_cap_holds_and_fills_while_two_executors_lack_its_document() {
+    let mut world = start_world(create_settings());
+    world.set_cap(to_set(&[A, B, C]), Some(create_cap(MAXIMUM)));
+    for absent in [[B, C], [A, C], [A, B]] {
+        let loss = drop_messages(&mut world, &ALL, &absent);
+        overdraw_cap(&mut world, &[D, E]);
+        world.undo_fault(loss);
+    }
+    assert_eq!(sum_transfers(&world), MAXIMUM);
+}
+
+/// Lands a whole cap on A, B and C, and then gives their disks the fault that `create_loss` has returned before.
+fn lose_disks_with_the_landings(removes_others: bool, create_loss: fn(&mut World) -> FaultKind) -> u64 {
+    let mut world = start_capped_world(create_settings(), MAXIMUM);
+    if removes_others {
+        remove_members(&mut world, &[D, E]);
+    }
+    let (absence, loss) = (kill_executors(&mut world, &[D, E]), create_loss(&mut world));
+    assert_eq!(overdraw_cap(&mut world, &[A]), MAXIMUM);
+    let outages = [(A, loss), (B, loss), (C, FaultKind::Wipe)];
+    let outages = outages.map(|(index, kind)| world.apply_fault(kind.with_targets([index])));
+    [absence, outages[C]].into_iter().for_each(|fault| world.undo_fault(fault));
+    if removes_others {
+        assert!(crate::epochs::force_recovery(&mut world, to_set(&[C, D, E])));
+        // The loss outlives the processes that were overridden.
+        [C, D, E].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
+    }
+    outages[..C].iter().for_each(|&fault| world.undo_fault(fault));
+    ALL.into_iter().for_each(|index| await_activation(&mut world, index));
+    world.set_stopped(to_set(&ALL), false);
+    world.run_for(5 * SECOND);
+    let uncapped = world.fire_trigger(&create_trigger(D));
+    assert!(await_outcome(&mut world, uncapped).get_signature().is_some());
+    overdraw_cap(&mut world, &ALL)
+}
+
+#[test]
+fn override_admits_nothing_in_a_period_whose_charges_it_has_lost() {
+    assert_eq!(lose_disks_with_the_landings(true, |_| FaultKind::Wipe), 0);
+    assert_eq!(lose_disks_with_the_landings(true, |world| to_rollback(world.take_snapshot())), 0);
+}
+
+#[test]
+fn three_empty_disks_admit_nothing_in_a_period_whose_charges_they_have_lost() {
+    assert_eq!(lose_disks_with_the_landings(false, |_| FaultKind::Wipe), 0);
+}
+
+fn create_cap_with_period(period_s: u64) -> Option<CapSettings> {
+    Some(CapSettings { period_s, ..create_cap(MAXIMUM) })
+}
+
+#[test]
+fn longer_period_continues_the_present_count_however_late_it_arrives() {
+    let mut world = start_world(Settings { cap: create_cap_with_period(20), ..create_settings() });
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    world.set_cap(to_set(&[E]), create_cap_with_period(86_400));
+    for start_s in [2, 22, 82] {
+        world.run_until(start_s * SECOND);
+        assert_eq!(overdraw_cap(&mut world, &[A]), MAXIMUM, "start_s={start_s}");
+    }
+    world.run_until(102 * SECOND);
+    let earlier_sum = sum_transfers(&world);
+    world.fire_trigger(&create_capped_trigger(&world, 1, A));
+    world.undo_fault(partition);
+    world.run_for(3 * SECOND);
+    world.set_cap(to_set(&ALL), create_cap_with_period(86_400));
+    assert!(overdraw_cap(&mut world, &ALL) > 0);
+    world.run_until(125 * SECOND);
+    overdraw_cap(&mut world, &ALL);
+    assert_eq!(sum_transfers(&world) - earlier_sum, MAXIMUM);
+}
+
+#[test]
+fn shorter_period_applies_after_the_end_of_the_present_one() {
+    let mut world = start_world(Settings { cap: create_cap_with_period(60), ..create_settings() });
+    world.fire_trigger(&create_capped_trigger(&world, 1, A));
+    world.run_until(12 * SECOND);
+    // The end of the period outlives the processes that have had its schedule.
+    let outage = kill_executors(&mut world, &ALL);
+    world.undo_fault(outage);
+    world.run_for(MS);
+    world.set_cap(to_set(&ALL), create_cap_with_period(10));
+    for start_s in [22, 32, 52] {
+        world.run_until(start_s * SECOND);
+        overdraw_cap(&mut world, &ALL);
+        assert_eq!(sum_transfers(&world), MAXIMUM, "start_s={start_s}");
+    }
+    for start_s in [62, 72] {
+        world.run_until(start_s * SECOND);
+        assert_eq!(overdraw_cap(&mut world, &ALL), MAXIMUM, "start_s={start_s}");
+    }
+}
