@@ -32,7 +32,7 @@ impl<D: Driver> Node<D> {
         self.driver.sync_store().await;
         self.query_shards(ShardInput::Activate).await;
         let followed_slot = self.recovery.blocks.lock().get_followed_block().slot;
-        self.spending.lock_accounts().activate(followed_slot);
+        self.activate_spending(followed_slot);
         self.is_ready.store(true, Ordering::Release);
     }
 

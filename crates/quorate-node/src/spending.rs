@@ -1,5 +1,7 @@
 //! Connects the accounts of the caps to the log, to the recovery's copies and to the outcome store.
 
+use std::sync::atomic::Ordering;
+
 use quorate_spending::{SpendingMeter, UnsummedLandings};
 use quorate_types::{ExecutorIndex, OutcomeFilter, Slot};
 use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingLoss, SpendingRecord};
@@ -30,6 +32,15 @@ impl<D: Driver> Node<D> {
         if !accounts.is_empty() || accounts.get_loss() != SpendingLoss::None {
             self.append_spending_records(accounts.create_records());
         }
+    }
+
+    /// Ends the start of the accounts, before the first vote.
+    pub(super) fn activate_spending(&self, followed_slot: Slot) {
+        let mut accounts = self.spending.lock_accounts();
+        accounts.activate(followed_slot);
+        let record = SpendingRecord::FirstSlot(self.ledger_slot.load(Ordering::Relaxed));
+        accounts.apply_record(&record);
+        self.append_spending_records(Vec::from_iter((!accounts.is_empty()).then_some(record)));
     }
 
     /// Notes that an operator has accepted the loss of a quorum's disks, which may have had every copy of a claim.
@@ -71,12 +82,11 @@ impl<D: Driver> Node<D> {
                 continue;
             };
             let is_read = self.read_landings(&mut landings, &mut sequence, summed_slot).await;
-            // The store may have dropped an unread landing whose pin is below the watermark. Slot 0 precedes the first cap.
-            let max_dropped_slot = self.get_view().retention_watermark + self.cluster.settings.lifetime_slots;
-            let has_dropped = summed_slot > 0 && summed_slot.max(read_slot) + 1 < max_dropped_slot;
+            let mut accounts = self.spending.lock_accounts();
+            // The store may lack the landings before the watermark's slot.
+            let has_dropped = accounts.get_summed_slot().max(read_slot) + 1 < self.get_view().retention_watermark;
             read_slot = if is_read { verified_slot } else { read_slot };
             waiting_since = if waiting_since.0 == summed_slot { waiting_since } else { (summed_slot, now_us) };
-            let mut accounts = self.spending.lock_accounts();
             let is_summed = is_read && !has_dropped && accounts.add_landings(&mut landings, verified_slot);
             let is_overdue = now_us > waiting_since.1 + CHARGE_TIMEOUT_US || landings.unknown.len() > MAX_UNKNOWN_COUNT;
             if has_dropped || is_overdue && !is_summed {

@@ -75,6 +75,11 @@ impl Account {
         self.spent.get_unit_count().max(self.sum.map_or(0, |sum| sum.amount))
     }
 
+    /// Returns a lower bound of the units below `maximum` that are neither spent nor reserved.
+    pub fn count_free_units(&self, maximum: u64) -> u64 {
+        maximum.saturating_sub(self.count_spent_units()).saturating_sub(self.reserved.as_set().get_unit_count())
+    }
+
     pub fn refresh_holes(&mut self) {
         self.allocator.refresh_holes([&self.spent, self.reserved.as_set()], self.comparison.iter_spent_by_peers());
     }

@@ -69,9 +69,9 @@ impl Accounts {
                 let Some(account) = accounts.open_account(id).filter(|_| may_reserve) else {
                     return Headroom::Unchecked;
                 };
-                let used_count = account.count_spent_units().saturating_add(account.reserved.as_set().get_unit_count());
+                let used_count = maximum - account.count_free_units(maximum);
                 let demand = account.allocator.record_demand(if is_new { amount } else { 0 }).max(amount);
-                let share = maximum.saturating_sub(used_count) / issuer_count;
+                let share = (maximum - used_count) / issuer_count;
                 if !account.has_room(amount, maximum) {
                     Headroom::Reserved
                 } else if demand > share.max(amount) {

@@ -17,6 +17,7 @@
 
 mod account;
 mod allocator;
+mod batches;
 mod comparison;
 mod issuing;
 mod periods;
@@ -34,12 +35,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use quorate_types::{Cap, CapId, Charge, ExecutorIndex, ExecutorSet, PeriodCaps, Slot, TokenId};
-use quorate_wire::{AccountId, Claim, SumPosition};
+use quorate_wire::{AccountId, Claim, ClaimedRange, Reservation, SumPosition};
 
 use self::account::Account;
 pub use self::issuing::Headroom;
 use self::periods::Periods;
-use self::range_set::{RangeSet, count_units};
+use self::range_set::RangeSet;
 pub use self::records::create_initial_records;
 pub use self::reporter::SpendingReporter;
 pub use self::reservations::Reservations;
@@ -144,6 +145,8 @@ pub struct Accounts {
     verified_time_s: u64,
     start_check: StartCheck,
     sum_position: SumPosition,
+    /// The ledger's slot at the earliest activation that this executor or a source has had.
+    first_slot: Option<Slot>,
     /// A peer's report counts only if it repeats this number, and so is later than the last end of a coverage check.
     round: u64,
 }
@@ -162,6 +165,7 @@ impl Accounts {
             verified_time_s: 0,
             start_check: StartCheck::default(),
             sum_position: SumPosition::default(),
+            first_slot: None,
             round: 0,
         }
     }
@@ -203,31 +207,38 @@ impl Accounts {
     /// Reserves the units of `claim` if they lie within their caps, and no other intent has reserved or spent one here.
     /// `held` are the intent's reservations.
     fn try_reserve(&mut self, claim: &Claim, expiry_slot: Slot, held: &Reservations) -> bool {
-        let is_free = self.exclude_reservations(held, |accounts| {
-            claim.ranges.chunk_by(|left, right| left.cap == right.cap).all(|ranges| {
-                let id = AccountId { period_start_s: claim.period_start_s, cap: ranges[0].cap };
-                let (maximum, ranges) = (accounts.get_maximum(id.cap), ranges.iter().map(|range| range.to_units()));
-                let amount = ranges.clone().map(|range| count_units(&range)).sum();
-                accounts.open_account(id);
-                accounts.may_reserve(id, expiry_slot)
-                    && accounts.by_id[&id].has_room(amount, maximum)
-                    && ranges.into_iter().all(|range| range.end <= maximum && !accounts.by_id[&id].is_used(&range))
+        let Claim { period_start_s, ranges, .. } = claim;
+        self.exclude_reservations(held, |accounts| accounts.try_reserve_ranges(*period_start_s, ranges, expiry_slot))
+    }
+
+    /// `ranges` are sorted and disjoint.
+    fn try_reserve_ranges(&mut self, period_start_s: u64, ranges: &[ClaimedRange], expiry_slot: Slot) -> bool {
+        let is_free = ranges.chunk_by(|left, right| left.cap == right.cap).all(|ranges| {
+            let id = AccountId { period_start_s, cap: ranges[0].cap };
+            let (maximum, may_reserve) = (self.get_maximum(id.cap), self.may_reserve(id, expiry_slot));
+            self.open_account(id).is_some_and(|account| {
+                may_reserve
+                    && account.has_room(ranges.iter().map(|range| range.length).sum(), maximum)
+                    && ranges
+                        .iter()
+                        .map(|range| range.to_units())
+                        .all(|range| range.end <= maximum && !account.is_used(&range))
             })
         });
         if is_free {
-            self.add_reservation(claim, expiry_slot);
+            self.add_reservation(period_start_s, ranges, expiry_slot);
         }
         is_free
     }
 
-    fn add_reservation(&mut self, claim: &Claim, expiry_slot: Slot) {
-        for (id, range) in claim.iter_ranges() {
-            if let Some(account) = self.open_account(id) {
-                account.reserved.insert(range);
+    fn add_reservation(&mut self, period_start_s: u64, ranges: &[ClaimedRange], expiry_slot: Slot) {
+        for range in ranges {
+            if let Some(account) = self.open_account(AccountId { period_start_s, cap: range.cap }) {
+                account.reserved.insert(range.to_units());
                 account.reserved_slot = account.reserved_slot.max(expiry_slot);
             }
         }
-        self.periods.record_reservation(claim.period_start_s);
+        self.periods.record_reservation(period_start_s);
     }
 
     /// Calls `evaluate` while the units of `held` are not reserved. At most one claim of an intent is needed, so its
@@ -237,7 +248,9 @@ impl Accounts {
             self.by_id.get_mut(&id).into_iter().for_each(|account| account.reserved.remove(range.clone()));
         }
         let result = evaluate(self);
-        held.iter().for_each(|reservation| self.add_reservation(&reservation.claim, reservation.expiry_slot));
+        for Reservation { claim, expiry_slot, .. } in held.iter() {
+            self.add_reservation(claim.period_start_s, &claim.ranges, *expiry_slot);
+        }
         result
     }
 }

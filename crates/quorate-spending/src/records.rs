@@ -61,6 +61,7 @@ impl Accounts {
         let mut records = self.create_spent_records(spent);
         records.push(SpendingRecord::MinPeriod(self.periods.get_min_start_s()));
         records.push(SpendingRecord::Loss(self.get_loss()));
+        records.extend(self.first_slot.map(SpendingRecord::FirstSlot));
         records.push(if self.by_id.len() <= MAX_RECORD_SUM_COUNT {
             SpendingRecord::Sums(self.sum_position, self.by_id.iter().map(|(&id, account)| (id, account.sum)).collect())
         } else {
@@ -74,6 +75,7 @@ impl Accounts {
         match record {
             SpendingRecord::Spent(list) => list.iter().for_each(|units| self.adopt_units(units)),
             SpendingRecord::MinPeriod(start_s) => self.raise_min_period(*start_s),
+            SpendingRecord::FirstSlot(slot) => self.first_slot = Some(self.first_slot.unwrap_or(*slot).min(*slot)),
             SpendingRecord::Loss(loss) => self.set_loss(*loss),
             SpendingRecord::Sums(position, sums) => {
                 self.sum_position = *position;

@@ -76,7 +76,11 @@ impl Reservations {
     /// Blocks the units of a reservation from the log or from a source.
     pub fn restore_reservation(&mut self, accounts: &mut Accounts, reservation: &Reservation) {
         if !self.entries.iter().any(|entry| entry.stage == Stage::Restored && entry.reservation == *reservation) {
-            accounts.add_reservation(&reservation.claim, reservation.expiry_slot);
+            accounts.add_reservation(
+                reservation.claim.period_start_s,
+                &reservation.claim.ranges,
+                reservation.expiry_slot,
+            );
             let number = reservation.claim.compute_number();
             self.add_entry(Entry { reservation: reservation.clone(), number, stage: Stage::Restored });
         }

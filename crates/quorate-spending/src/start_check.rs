@@ -168,7 +168,7 @@ impl Accounts {
                 other.slot > own.slot && (own.slot == 0 || other.gap_time_s <= own.gap_time_s)
             }
             SpendingRecord::Loss(_) => false,
-            SpendingRecord::Spent(_) | SpendingRecord::MinPeriod(_) => true,
+            SpendingRecord::Spent(_) | SpendingRecord::MinPeriod(_) | SpendingRecord::FirstSlot(_) => true,
         });
         records.iter().for_each(|record| self.apply_record(record));
         self.start_check.sources.add_source(peer, is_checked && is_peer_active, loss);

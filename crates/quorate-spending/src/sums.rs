@@ -76,6 +76,11 @@ impl Accounts {
         (self.sum_position.slot < self.verified_slot).then_some((self.sum_position.slot, self.verified_slot))
     }
 
+    /// Returns the slot after which the sums need every landing.
+    pub fn get_summed_slot(&self) -> Slot {
+        self.sum_position.slot.max(self.first_slot.unwrap_or(0))
+    }
+
     /// Advances each sum toward `slot`, through which `landings` are complete, as far as their charges are known. An account
     /// that has a peer's sum past an unknown charge continues from there. Returns whether all charges were known.
     pub fn add_landings(&mut self, landings: &mut UnsummedLandings, slot: Slot) -> bool {

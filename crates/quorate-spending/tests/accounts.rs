@@ -307,3 +307,39 @@ fn starting_quorum_waits_for_the_reservations_in_reports_and_keeps_only_the_spen
         assert_eq!(executors[0].count_blocked_units(), Some(if has_landed { 3 } else { 0 }));
     }
 }
+
+proptest::proptest! {
+    #[test]
+    fn batch_claims_cover_their_charges_and_are_reserved_like_single_ones(
+        amounts in proptest::collection::vec((0..4_u64, 0..50_u64, 0..50_u64), 1..32), blocked_unit in 0..700_u64
+    ) {
+        let [issuer, peer, ..] = start_cluster(1_000_000);
+        let create_member_charge = |&(token_number, own_amount, amount): &(u64, u64, u64)| {
+            let amounts = [(quorate_types::CapId(2 + token_number), own_amount), (BUDGET.to_cap_id(), amount)];
+            Charge { period_start_s: 0, amounts: amounts.into_iter().filter(|amount| amount.1 > 0).collect() }
+        };
+        let charges = Vec::from_iter(amounts.iter().map(create_member_charge));
+        issuer.spend_units(30..31);
+        let claims = issuer.meter.lock_accounts().issue_batch_claims(&Vec::from_iter(&charges), EXPIRY_SLOT).unwrap();
+        assert!(claims.iter().zip(&charges).all(|(claim, charge)| claim.covers_charge(charge) && claim.ranges.is_sorted()));
+        let members = Vec::from_iter(&claims);
+        let twice = [&members[..], &members[..]].concat();
+        let sum: u64 = amounts.iter().map(|amounts| amounts.2).sum();
+        assert!(sum == 0 || !issuer.meter.lock_accounts().try_reserve_batch(&twice, EXPIRY_SLOT));
+        assert!(issuer.meter.lock_accounts().try_reserve_batch(&members, EXPIRY_SLOT));
+        assert_eq!(issuer.count_blocked_units(), Some(1 + sum));
+
+        peer.spend_units(blocked_unit..blocked_unit + 1);
+        let is_free = !claims.iter().flat_map(Claim::iter_ranges).any(|(id, range)| id == get_account() && range.contains(&blocked_unit));
+        assert_eq!(peer.meter.lock_accounts().try_reserve_batch(&members, EXPIRY_SLOT), is_free);
+        assert_eq!(peer.count_blocked_units(), Some(1 + if is_free { sum } else { 0 }));
+    }
+}
+
+#[test]
+fn batch_that_exceeds_the_share_of_its_issuer_gets_no_claims() {
+    let executor = Executor::start(0, 100, 0..5);
+    let issue_claims =
+        |amount| executor.meter.lock_accounts().issue_batch_claims(&[&create_charge(amount); 2], EXPIRY_SLOT);
+    assert_eq!([11, 10, 1].map(|amount| issue_claims(amount).is_some()), [false, true, false]);
+}

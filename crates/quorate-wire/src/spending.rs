@@ -170,6 +170,8 @@ pub enum SpendingRecord {
     Sums(SumPosition, Vec<(AccountId, Option<LandedSum>)>),
     /// The executor has discarded the accounts of the periods that start before this time, and reserves nothing in them.
     MinPeriod(u64),
+    /// The cluster has had no landing through this slot. The least value counts.
+    FirstSlot(Slot),
     /// Replaces the earlier value.
     Loss(SpendingLoss),
 }

@@ -91,10 +91,6 @@ impl ClusterDirectory {
     }
 }
 
-fn get_unix_time_s() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
-
 /// Gives `tokens` the settings of `grants`. Returns the name and the secret of each new token.
 fn update_tokens(tokens: &mut TokenSet, grants: &[TokenGrant]) -> Result<Vec<(String, Token)>, ConfigError> {
     check_unique("token.name", grants.iter().map(|grant| &grant.name))?;

@@ -114,3 +114,21 @@ fn shorter_period_applies_after_the_end_of_the_present_one() {
         assert_eq!(overdraw_cap(&mut world, &ALL), MAXIMUM, "start_s={start_s}");
     }
 }
+
+/// The sums wait for the first verified block, and the retention drops the landings meanwhile.
+#[test]
+fn sum_is_not_too_low_if_the_retention_drops_the_first_landings_of_the_cluster() {
+    let cap = Some(create_cap(MAXIMUM));
+    let mut world =
+        World::new(Settings { cap, retention_slots: Some(10), has_retention_grace: false, ..create_settings() });
+    ALL.into_iter().for_each(|index| await_activation(&mut world, index));
+    let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 20 * SECOND }.with_targets(ALL));
+    let flags = quorate_types::RequestFlags { is_slot_bound: true, ..Default::default() };
+    world.fire_trigger(&Trigger { flags, ..create_capped_trigger(&world, 1, A) });
+    world.run_for(10 * SECOND);
+    assert!(sum_transfers(&world) > 0);
+    let outage = kill_executors(&mut world, &ALL);
+    [lag, outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    finish_run(&mut world);
+    crate::cap_faults::await_exact_usage(&mut world);
+}
