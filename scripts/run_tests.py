@@ -20,8 +20,6 @@ from job_runner import CORE_COUNT, REPOSITORY, TARGET_DIRECTORY, Job, run_jobs
 
 # The cores that one cluster of real processes gets, here and in .config/nextest.toml.
 CLUSTER_CORE_COUNT = 4
-# The cores that a job reserves. With four, tests missed their deadlines on a host that withheld half of the CPU time.
-JOB_CORE_COUNT = 16
 CLUSTER_TESTS = "package(=quorate) & kind(test)"
 # It builds a second binary.
 UPGRADE_TESTS = "binary(=operations) & test(/^upgrades::/)"
@@ -69,7 +67,7 @@ class Suite:
             Job(
                 self.name if count == 1 else f"{self.name}-{index}",
                 f"{command} {self.shard_arguments.format(index=index, count=count, cores=cores)}",
-                JOB_CORE_COUNT,
+                CLUSTER_CORE_COUNT,
             )
             for index in range(1, count + 1)
         ]
