@@ -15,6 +15,8 @@ states. An earlier design sent both, but a draft is irrelevant once any member h
 
 ## Abstentions
 
+[The edge of the retention](retention-edge.md) has since removed them.
+
 The design said that a member past the retention abstains, and that all provers of a view compute the same value. Both cannot hold: a member
 that has sent a draft and then passes the retention gives one prover its draft and another an abstention. These options were considered:
 

@@ -28,6 +28,22 @@ If the rounds cannot finish before the block or the deadline, the landing is sto
 | Shared token | 0 | 159 ms | 1.07 | 942 |
 | `--token-per-bot` | 0 | 162 ms | 1.23 | 1,027 |
 
+### A landing whose certificate is lost
+
+That settlement first took the least token that any replica named. In seed 7102780 another one had been certified, and had been charged to its cap.
+
+| Option | Result |
+| --- | --- |
+| Put the token into the bytes | Every redundant intent collides, and transactions grow. |
+| Log the certificate before the send | One more sync on the fast path, and that disk can be lost too. |
+| Null whenever two tokens are named | Most faults under redundant bots would make `--token` exports fail for good. |
+| A majority of the last votes | Wrong with exclusions: three first votes need not be a certificate, and two rolled-back disks hide the second round. |
+| Keep each executor's last vote with its round and exclusions | Chosen. It adds 4 bytes to a vote's log record, and 3 to a provisional outcome. |
+
+Every vote after a certificate's round is for its request, and one of its voters has an intact disk. So the certified request is in the last round that any replica shows. If
+the unknown votes can complete a certificate for two requests, as in 2-2 with a silent fifth executor that nobody excluded, both runs leave the same disks. The token is then null, which an export reports.
+Three matching votes also end the wait for an executor that is down.
+
 ## No needless signature
 
 An executor signed every request that it held, because a compact vote could be read only by comparing it with an own build. It thus signed new

@@ -53,6 +53,7 @@ impl<D: Driver> Node<D> {
 
     /// Returns what the store will hold after its next sync.
     async fn create_coverage(&self) -> Coverage {
+        let positions = *self.recovery.positions.lock();
         let (followed, verified) = {
             let blocks = self.recovery.blocks.lock();
             (blocks.get_followed_block(), blocks.get_verified_block())
@@ -62,7 +63,7 @@ impl<D: Driver> Node<D> {
         if self.count_inherited_hashes() > 0 {
             Coverage::default()
         } else {
-            Coverage { followed, verified, checkpoint }
+            Coverage { followed, verified, checkpoint, positions }
         }
     }
 

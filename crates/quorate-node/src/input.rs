@@ -125,6 +125,8 @@ pub enum RouterInput<W> {
         members: ExecutorSet,
         waited_us: u64,
     },
+    /// See [`Effects::demanded_watermark`](quorate_voting::Effects::demanded_watermark).
+    DemandedWatermark(Slot),
     /// Appends the present progress, raised to these values. The reply is its retention watermark.
     AppendCheckpoint {
         /// The coverage that a sync of the store has completed, and that sync's count of outcomes.

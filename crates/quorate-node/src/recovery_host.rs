@@ -20,7 +20,7 @@ impl<D: Driver> Node<D> {
         request: CatchUpRequest,
         stream: io::Result<impl CatchUpStream>,
     ) -> io::Result<TransferCounts> {
-        let result = async { copy_state(self, peer, &mut stream?, request, self.get_checkpoint().slot).await }.await;
+        let result = async { copy_state(self, peer, &mut stream?, request).await }.await;
         let reply = result.as_ref().ok().map(|(reply, _)| Box::new(*reply));
         self.driver.send_to_router(&mut vec![RouterInput::CatchUpResult(peer, reply)]);
         result.map(|(_, counts)| counts)
@@ -94,6 +94,10 @@ impl<D: Driver> Host for Node<D> {
 
     fn is_ready(&self) -> bool {
         Node::is_ready(self)
+    }
+
+    fn get_checkpoint(&self) -> BlockTime {
+        Node::get_checkpoint(self)
     }
 
     /// Outcomes between this slot and the view's watermark are kept, but an absent one proves nothing.

@@ -221,6 +221,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::AwaitedMembers { members, waited_us } => {
                 self.tracker.handle_awaited_members(now_us, members, waited_us)
             }
+            RouterInput::DemandedWatermark(slot) => self.tracker.raise_retention_watermark(slot),
             RouterInput::Document(document) => {
                 self.tracker.set_document(document.lineage.clone());
                 self.documents.set_document(document);

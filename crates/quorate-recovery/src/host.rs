@@ -24,6 +24,9 @@ pub trait Host: MembershipLink + ShardLink {
     /// Returns whether the start is complete.
     fn is_ready(&self) -> bool;
 
+    /// Returns the block before which the store has every outcome.
+    fn get_checkpoint(&self) -> BlockTime;
+
     /// Returns the retention watermark as far as this executor's own setting accounts for it.
     fn get_own_retention_watermark(&self) -> Slot;
 }

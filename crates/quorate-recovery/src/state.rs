@@ -28,7 +28,7 @@ pub struct RecoveryState {
     pub(crate) repaired_keys: Mutex<Vec<IntentKey>>,
     pub(crate) claims: Mutex<Claims>,
     /// Where the next transfer of each peer's state resumes.
-    pub(crate) positions: Mutex<[StorePosition; MAX_EXECUTOR_COUNT]>,
+    pub positions: Mutex<[StorePosition; MAX_EXECUTOR_COUNT]>,
 }
 
 impl RecoveryState {
@@ -43,7 +43,7 @@ impl RecoveryState {
             provisional_keys: Mutex::default(),
             repaired_keys: Mutex::default(),
             claims: Mutex::default(),
-            positions: Mutex::default(),
+            positions: Mutex::new(replay.progress.coverage.positions),
         }
     }
 

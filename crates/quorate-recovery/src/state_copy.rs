@@ -9,17 +9,16 @@ use crate::transfer::{Transfer, TransferCounts, TransferResult};
 use crate::{CatchUpStream, Host};
 
 /// Returns once this store has synced every outcome that `peer` had before its reply, and the shards have appended their
-/// closes of its unfinished intents. The store has every outcome before `checkpoint_slot`.
+/// closes of its unfinished intents.
 pub async fn copy_state(
     host: &impl Host,
     peer: ExecutorIndex,
     stream: &mut impl CatchUpStream,
     sender: CatchUpRequest,
-    checkpoint_slot: Slot,
 ) -> io::Result<(CatchUpReply, TransferCounts)> {
     let state = host.get_recovery_state();
     let selection = Selection::State {
-        filter: OutcomeFilter::from_slots(checkpoint_slot..=Slot::MAX),
+        filter: OutcomeFilter::from_slots(host.get_checkpoint().slot..=Slot::MAX),
         verified_slot: state.blocks.lock().get_verified_block().slot,
         position: state.positions.lock()[peer],
     };

@@ -1,10 +1,11 @@
 //! Compares each new block's landings with the peers, and copies those that this executor's scanner has overlooked,
-//! because its ledger node omitted them or it did not watch their fee payer.
+//! because its ledger node omitted them or it did not watch their fee payer. An executor outside the in-sync set
+//! also copies the new refusals of the nearest member.
 
 use std::io;
 
-use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter};
-use quorate_wire::{Clock, Phase, Selection};
+use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter, Slot};
+use quorate_wire::{Clock, Phase, Selection, StorePosition};
 
 use crate::transfer::Transfer;
 use crate::{CatchUpStream, Host};
@@ -21,6 +22,7 @@ pub async fn run_comparisons<S: CatchUpStream>(
 ) -> ! {
     let (driver, blocks) = (host.get_driver(), &host.get_recovery_state().blocks);
     let (mut open_stream, mut last_block) = (None, BlockTime::default());
+    let mut refusal_position = StorePosition::default();
     loop {
         driver.sleep(POLL_INTERVAL_US).await;
         if !host.is_ready() || host.get_view().inactive.contains(peer) {
@@ -46,15 +48,32 @@ pub async fn run_comparisons<S: CatchUpStream>(
             let result = Transfer::new(host, peer, selection).run(&mut stream, host.create_request().await).await?;
             io::Result::Ok((stream, result.reply))
         };
-        let Ok((stream, reply)) = comparison.await else {
+        let Ok((mut stream, reply)) = comparison.await else {
             driver.sleep(RETRY_INTERVAL_US).await;
             continue;
         };
-        open_stream = Some(stream);
         // A superseded process must learn that before its checkpoint passes the block.
         host.merge_reply(reply.status).await;
         if reply.status.phase == Phase::Active && reply.status.followed.slot >= last_block.slot {
             blocks.lock().record_comparison(peer, last_block, host.get_cluster().get_quorum_size());
         }
+        open_stream = copy_refusals(host, peer, &mut stream, &mut refusal_position).await.is_ok().then_some(stream);
     }
+}
+
+/// Nothing else repeats a refusal that an executor outside the in-sync set has missed, and its join can be minutes away.
+async fn copy_refusals(
+    host: &impl Host,
+    peer: ExecutorIndex,
+    stream: &mut impl CatchUpStream,
+    position: &mut StorePosition,
+) -> io::Result<()> {
+    let (cluster, view) = (host.get_cluster(), host.get_view());
+    let mut sources = cluster.iter_nearest_peers((view.synced_members & cluster.peers) - view.suspected);
+    if !view.members.contains(cluster.get_own_index()) && sources.next() == Some(peer) {
+        let filter = OutcomeFilter::from_slots(host.get_checkpoint().slot..=Slot::MAX);
+        let transfer = Transfer::new(host, peer, Selection::Refusals { filter, position: *position });
+        *position = transfer.run(stream, host.create_request().await).await?.position;
+    }
+    Ok(())
 }

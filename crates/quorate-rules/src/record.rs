@@ -1,6 +1,8 @@
 //! What one executor has durably said about one intent.
 
-use quorate_types::{BuiltTransaction, Digest, ExecutorSet, Fingerprint, RefusalReason, RequestHash, Slot};
+use quorate_types::{
+    BuiltTransaction, Digest, ExecutorIndex, ExecutorSet, Fingerprint, LastVote, RefusalReason, RequestHash, Slot,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -65,6 +67,12 @@ pub struct Record {
 }
 
 impl Record {
+    /// Returns the last vote of this record of `author`, and the hash of its request.
+    pub fn find_last_vote(&self, author: ExecutorIndex) -> Option<(RequestHash, LastVote)> {
+        let (round, vote) = self.ballots.iter().enumerate().rev().find_map(|(round, vote)| Some((round, (*vote)?)))?;
+        Some((vote.version.request_hash, LastVote { voter: author as u8, round: round as u8, excluded: vote.excluded }))
+    }
+
     /// Returns the record of an executor that has restarted.
     pub fn from_recovery(max_expiry_slot: Slot) -> Self {
         let close = Close { max_expiry_slot, reason: RefusalReason::QuorumTimeout, has_lost_votes: true };

@@ -4,8 +4,7 @@
 //! proposes the highest accepted value, or else combines the drafts. The refusal is final once every member has synced that
 //! proposal in the same view. Every synced member then has the value, so every later view repeats it.
 //!
-//! A member that is past the retention *abstains*, and keeps no state. Provers of one view can therefore differ in their
-//! abstainers, and so in their values. A member accepts one value per view, and a final value has the most abstainers.
+//! No member may be left out. One that is past the retention does not reply, and the intent then gets no refusal.
 
 use quorate_types::{
     BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, RequestMetadata, Slot, TokenId,
@@ -68,15 +67,7 @@ pub struct RefusalValue {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Proposal {
     pub view: ViewId,
-    /// How many members had abstained before the proposal.
-    pub abstainer_count: u8,
     pub value: RefusalValue,
-}
-
-impl Proposal {
-    fn get_rank(&self) -> (ViewId, u8) {
-        (self.view, self.abstainer_count)
-    }
 }
 
 /// What the log holds of a closed intent beside its record. Recoveries and joins copy it.
@@ -89,21 +80,22 @@ pub struct RefusalState {
 }
 
 impl RefusalState {
+    fn get_accepted_view(&self) -> Option<ViewId> {
+        self.accepted.as_ref().map(|proposal| proposal.view)
+    }
+
     /// Adds the state of an earlier process or of a source.
     pub fn merge(&mut self, other: &Self) {
         self.earliest_block = self.earliest_block.min(other.earliest_block);
         self.request.merge(&other.request);
-        if other.accepted.as_ref().map(Proposal::get_rank) > self.accepted.as_ref().map(Proposal::get_rank) {
+        if other.get_accepted_view() > self.get_accepted_view() {
             self.accepted.clone_from(&other.accepted);
         }
     }
 
     /// Accepts `proposal` if a member in `view` may. Returns whether the state has changed, and so needs a sync.
     pub fn accept_proposal(&mut self, view: ViewId, proposal: &Proposal) -> bool {
-        let is_successor = |accepted: &Proposal| {
-            accepted.get_rank() < proposal.get_rank() && (accepted.view < view || accepted.value == proposal.value)
-        };
-        let is_accepted = proposal.view == view && self.accepted.as_ref().is_none_or(is_successor);
+        let is_accepted = proposal.view == view && self.get_accepted_view() < Some(view);
         if is_accepted {
             self.accepted = Some(proposal.clone());
         }
@@ -118,16 +110,18 @@ pub enum MemberState {
     Draft(RefusalValue),
     /// It has closed the intent, and has synced this proposal, which may be of an earlier view.
     Accepted(Proposal),
-    Abstained,
 }
 
 impl MemberState {
-    fn get_order(&self) -> (u8, Option<(ViewId, u8)>) {
+    fn get_accepted(&self) -> Option<&Proposal> {
         match self {
-            Self::Draft(_) => (0, None),
-            Self::Accepted(proposal) => (1, Some(proposal.get_rank())),
-            Self::Abstained => (2, None),
+            Self::Draft(_) => None,
+            Self::Accepted(proposal) => Some(proposal),
         }
+    }
+
+    fn get_order(&self) -> Option<ViewId> {
+        self.get_accepted().map(|proposal| proposal.view)
     }
 }
 
@@ -139,8 +133,6 @@ pub enum ProverStep {
     /// These members have yet to accept the proposal.
     Propose(Proposal, ExecutorSet),
     Final(RefusalValue),
-    /// Every member is past the retention.
-    Abandon,
 }
 
 /// The newest state of each member in one view, as a prover knows it.
@@ -174,32 +166,23 @@ impl MemberStates {
         if !missing.is_empty() {
             return ProverStep::Collect(missing);
         }
-        let acceptors = self.members.filter(|member| self.states[member] != Some(MemberState::Abstained));
-        let get_accepted = |member: ExecutorIndex| match &self.states[member] {
-            Some(MemberState::Accepted(proposal)) => Some(proposal),
-            _ => None,
-        };
-        let highest = acceptors.iter().filter_map(get_accepted).max_by_key(|proposal| proposal.get_rank());
-        let Some(value) = highest.map(|proposal| proposal.value.clone()).or_else(|| self.combine_drafts()) else {
-            return ProverStep::Abandon;
-        };
-        let proposal = Proposal { view: self.view, abstainer_count: (self.members - acceptors).len() as u8, value };
-        let has_accepted = |member| {
-            get_accepted(member).is_some_and(|own| own.get_rank() >= proposal.get_rank() && own.value == proposal.value)
-        };
-        match acceptors - acceptors.filter(has_accepted) {
+        let get_accepted = |member: ExecutorIndex| self.states[member].as_ref()?.get_accepted();
+        let highest = self.members.iter().filter_map(get_accepted).max_by_key(|proposal| proposal.view);
+        let value = highest.map_or_else(|| self.combine_drafts(), |proposal| proposal.value.clone());
+        let proposal = Proposal { view: self.view, value };
+        match self.members.filter(|member| get_accepted(member) != Some(&proposal)) {
             ExecutorSet::EMPTY => ProverStep::Final(proposal.value),
             awaited => ProverStep::Propose(proposal, awaited),
         }
     }
 
     /// Takes the latest block, the best reason, and the request of the first member that has one.
-    fn combine_drafts(&self) -> Option<RefusalValue> {
+    fn combine_drafts(&self) -> RefusalValue {
         let drafts = self.states.iter().filter_map(|state| match state {
             Some(MemberState::Draft(draft)) => Some(draft),
             _ => None,
         });
-        let block = drafts.clone().map(|draft| draft.block).max()?;
+        let block = drafts.clone().map(|draft| draft.block).max().unwrap_or_default();
         let reasons = drafts.clone().map(|draft| draft.reason);
         let has_majority = |&reason: &RefusalReason| {
             2 * reasons.clone().filter(|&other| other == reason).count() > self.members.len()
@@ -208,7 +191,7 @@ impl MemberStates {
         let reason = reasons.clone().find(has_majority).or_else(|| find_specific_reason(reasons.clone()));
         let mut request = RefusedRequest::default();
         drafts.for_each(|draft| request.merge(&draft.request));
-        Some(RefusalValue { reason: reason.unwrap_or(RefusalReason::QuorumTimeout), block, request })
+        RefusalValue { reason: reason.unwrap_or(RefusalReason::QuorumTimeout), block, request }
     }
 }
 

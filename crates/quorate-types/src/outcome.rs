@@ -50,6 +50,16 @@ pub struct OutcomeDetails {
     pub execution: Execution,
     /// The charge of the version that landed, if it is known.
     pub charge: Option<Charge>,
+    /// Only a provisional landing has one. It is a vote for the request of `token`.
+    pub vote: Option<LastVote>,
+}
+
+/// The last vote of one executor on an intent. Those of several show which request can have had a certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LastVote {
+    pub voter: u8,
+    pub round: u8,
+    pub excluded: ExecutorSet,
 }
 
 impl Outcome {
@@ -93,9 +103,26 @@ impl Outcome {
         self.get_signature() == other.get_signature()
     }
 
-    /// Fills the empty fields from another replica of this outcome, and returns whether any has changed. A final replica
-    /// replaces the request of a provisional one. A replica that does not [agree](Outcome::agrees_with) changes nothing. The
-    /// key, the status, the slot and the time always stay, and so does the request of a final outcome.
+    /// Orders the replicas of a landing by how well they establish its request.
+    fn get_request_rank(&self) -> (bool, bool, Option<u8>) {
+        (!self.is_provisional, !self.voters.is_empty(), self.details.vote.map(|vote| vote.round))
+    }
+
+    /// Empties the fields in which requests with equal bytes can differ.
+    pub fn clear_request(&mut self) {
+        let details = &mut self.details;
+        (details.token, details.metadata, details.charge, details.vote) = Default::default();
+    }
+
+    /// Returns whether both outcomes name the same one of the requests with equal bytes.
+    pub fn has_same_request(&self, other: &Self) -> bool {
+        (self.details.token, &self.details.metadata) == (other.details.token, &other.details.metadata)
+    }
+
+    /// Fills the empty fields from another replica of this outcome, and returns whether any has changed. A replica that is
+    /// final, has a certificate or has a later vote replaces the request of a provisional one. A replica that does not
+    /// [agree](Outcome::agrees_with) changes nothing. The key, the status, the slot and the time always stay, and so does
+    /// the request of a final outcome.
     pub fn merge(&mut self, other: &Self) -> bool {
         fn fill_field<T: Clone + Default + PartialEq>(field: &mut T, value: &T) -> bool {
             let is_changed = *field == T::default() && *value != T::default();
@@ -107,20 +134,26 @@ impl Outcome {
         if self.status != other.status {
             return false;
         }
-        let (details, other_details) = (&mut self.details, &other.details);
-        let becomes_final = self.is_provisional && !other.is_provisional;
-        if becomes_final {
-            (details.token, details.metadata, details.charge) = Default::default();
+        let is_replaced = self.is_provisional && other.get_request_rank() > self.get_request_rank();
+        if is_replaced && !(other.is_provisional && self.has_same_request(other)) {
+            self.clear_request();
         }
-        let has_new_request = self.is_provisional
+        let is_empty = self.details.token.is_none() && self.details.metadata.is_empty();
+        let takes_request = self.is_provisional && (is_empty || self.has_same_request(other));
+        let (details, other_details) = (&mut self.details, &other.details);
+        if is_replaced {
+            details.vote = other_details.vote;
+        }
+        let has_new_action = self.is_provisional
             && fill_field(&mut self.pinned_slot, &other.pinned_slot)
                 | fill_field(&mut self.action_hash, &other.action_hash)
-                | fill_field(&mut self.is_slot_bound, &other.is_slot_bound)
-                | fill_field(&mut details.token, &other_details.token)
+                | fill_field(&mut self.is_slot_bound, &other.is_slot_bound);
+        let has_new_request = takes_request
+            && fill_field(&mut details.token, &other_details.token)
                 | fill_field(&mut details.metadata, &other_details.metadata)
                 | fill_field(&mut details.charge, &other_details.charge);
         self.is_provisional &= other.is_provisional;
-        (becomes_final || has_new_request)
+        (is_replaced || has_new_action || has_new_request)
             | fill_field(&mut self.voters, &other.voters)
             | fill_field(&mut details.fee_payer, &other_details.fee_payer)
             | fill_field(&mut details.execution.error, &other_details.execution.error)

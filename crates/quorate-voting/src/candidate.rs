@@ -68,6 +68,7 @@ impl Candidate {
             action_hash: self.action_hash,
             signature_head: built.map(|built| (&built.signature).into()),
             charge: built.map(|built| built.charge.clone()).unwrap_or_default(),
+            vote: None,
         }
     }
 

@@ -39,7 +39,7 @@ impl Finished {
 
     /// Logs a new outcome, and reports the mismatches among the votes.
     pub fn from_voting(context: &mut Context, voting: &Voting, mut outcome: Outcome, source: OutcomeSource) -> Self {
-        voting.complete_outcome(&mut outcome);
+        voting.complete_outcome(context.shared.cluster.get_own_index(), &mut outcome);
         if let Some(slot) = context.header.kind.get_bound_slot() {
             (outcome.is_slot_bound, outcome.pinned_slot) = (true, Some(slot));
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Phase, StopHistory};
 
 /// A point in an executor's outcome store. The incarnation qualifies it, because a crash or a rollback reuses counts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StorePosition {
     pub incarnation: Incarnation,
     pub outcome_count: u64,
@@ -24,12 +24,14 @@ pub enum Selection {
     Landings { filter: OutcomeFilter, digest: Option<u64> },
     /// The outcomes whose keys have these hashes.
     Hashes(Vec<u64>),
+    /// The refusals that match `filter`. An earlier transfer has brought those before `position`.
+    Refusals { filter: OutcomeFilter, position: StorePosition },
 }
 
 impl Selection {
     pub fn get_filter(&self) -> Option<&OutcomeFilter> {
         match self {
-            Self::State { filter, .. } | Self::Landings { filter, .. } => Some(filter),
+            Self::State { filter, .. } | Self::Landings { filter, .. } | Self::Refusals { filter, .. } => Some(filter),
             Self::Hashes(_) => None,
         }
     }
@@ -49,6 +51,7 @@ impl TransferRequest {
         let is_selected = match self.selection {
             Selection::State { verified_slot, .. } => !is_landing || outcome.slot > verified_slot,
             Selection::Landings { .. } | Selection::Hashes(_) => is_landing,
+            Selection::Refusals { .. } => !is_landing,
         };
         is_selected && outcome.is_retained(self.retention_watermark)
     }

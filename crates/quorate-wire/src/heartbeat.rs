@@ -101,7 +101,7 @@ pub struct HeartbeatExtension {
     pub endorsement: Option<u64>,
     /// An operator has forced the sender's recovery.
     pub is_forced: bool,
-    /// See [`View::retention_watermark`](super::View::retention_watermark).
+    /// See [`View::retention_watermark`](super::View::retention_watermark). The sender's log has synced it.
     pub retention_watermark: Slot,
     pub pin_report: Option<PinReport>,
 }

@@ -49,7 +49,7 @@ impl From<IntentKey> for KeyHead {
     }
 }
 
-/// Asks for the receiver's close, its abstention or the outcome.
+/// Asks for the receiver's close or the outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CloseQuery {
     /// The intent can no longer land, so the receiver need not wait for its deadline.
@@ -104,10 +104,8 @@ pub enum Message {
         member_state: Option<Box<(ViewId, MemberState)>>,
         query: Option<Box<CloseQuery>>,
     },
-    /// Asks a member to accept a refusal's value. It replies with its close, its abstention or the outcome.
+    /// Asks a member to accept a refusal's value. It replies with its close or the outcome.
     Proposal { terms: IntentTerms, proposal: Box<Proposal> },
-    /// The sender is past the retention of the intent, and so may not close it.
-    Abstention { key: IntentKey, view: Box<ViewId> },
     /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
     AcknowledgementRequest { key: IntentKey },
     /// The sender has sent the first copy of the certified bytes to the ledger.
@@ -134,8 +132,7 @@ impl Message {
             Self::AcknowledgementRequest { key }
             | Self::Reservations { key, .. }
             | Self::Query { key, .. }
-            | Self::NoRecord { key, .. }
-            | Self::Abstention { key, .. } => key.to_prefix(),
+            | Self::NoRecord { key, .. } => key.to_prefix(),
             Self::CompactVote { prefix, .. }
             | Self::CompactOutcome { prefix, .. }
             | Self::PrefixQuery { prefix }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use quorate_rules::{EpochKnowledge, EpochNumber, FeePayerTable, Incarnation, Incarnations};
-use quorate_types::{BlockTime, Slot};
+use quorate_types::{BlockTime, MAX_EXECUTOR_COUNT, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::StopHistory;
+use crate::{StopHistory, StorePosition};
 
 /// The key hashes of the damaged records that a source could not send, each with whether this disk was complete then.
 pub type InheritedDamage = BTreeMap<u64, bool>;
@@ -20,12 +20,14 @@ pub struct Coverage {
     pub verified: BlockTime,
     /// It has every outcome before this block. Only an active synced member advances it.
     pub checkpoint: BlockTime,
+    /// It has what a start or a join needs of each peer's outcomes before these positions.
+    pub positions: [StorePosition; MAX_EXECUTOR_COUNT],
 }
 
 impl Coverage {
     /// Returns the coverage of a store that has every landing through `block`, and every refusal before it.
     pub fn from_block(block: BlockTime) -> Self {
-        Self { followed: block, verified: block, checkpoint: block }
+        Self { followed: block, verified: block, checkpoint: block, ..Self::default() }
     }
 }
 

@@ -1,6 +1,6 @@
 //! What an outcome needs to know of a request. A block names only the signature, so the log keeps this with the vote.
 
-use quorate_types::{ActionHash, Charge, Outcome, OutcomeStatus, RequestMetadata, Signature, Slot, TokenId};
+use quorate_types::{ActionHash, Charge, LastVote, Outcome, OutcomeStatus, RequestMetadata, Signature, Slot, TokenId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -12,6 +12,8 @@ pub struct RequestSummary {
     /// `None` if the request was not built.
     pub signature_head: Option<SignatureHead>,
     pub charge: Charge,
+    /// This executor's last vote on the intent, if that was for this request. A peer's summary has none.
+    pub vote: Option<LastVote>,
 }
 
 /// The first bytes of a signature, which tell the builds of one intent apart.
@@ -37,15 +39,18 @@ impl RequestSummary {
             && (self.token, &self.metadata) != (other.token, &other.metadata)
     }
 
-    /// Fills the empty fields of a provisional landing from the one of `requests` that has its signature, if there is one. It
-    /// stays provisional, because a request of another token or label may have the same bytes.
+    /// Fills the empty fields of a provisional landing from one of `requests` that has its signature, preferably
+    /// the one with the vote. It stays provisional, because a request of another token or label may have the same bytes.
     pub fn complete_outcome(requests: &[Self], outcome: &mut Outcome) {
-        let landed = requests.iter().find(|request| request.has_landed(outcome));
+        let landed =
+            requests.iter().filter(|request| request.has_landed(outcome)).min_by_key(|request| request.vote.is_none());
         let (Some(request), OutcomeStatus::Submitted { signature }) = (landed, outcome.status) else { return };
         let mut own = Outcome::from_landing(outcome.key, signature, outcome.get_block_time());
         (own.pinned_slot, own.action_hash) = (Some(request.pinned_slot), Some(request.action_hash));
         (own.details.token, own.details.metadata) = (request.token, request.metadata.clone());
-        own.details.charge = Some(request.charge.clone());
+        (own.details.charge, own.details.vote) = (Some(request.charge.clone()), request.vote);
+        // A copy of a peer's vote must not hide this executor's vote in the same round.
+        outcome.details.vote.take_if(|copied| request.vote.is_some_and(|vote| vote.round == copied.round));
         outcome.merge(&own);
     }
 }

@@ -44,6 +44,9 @@ pub struct View {
     pub suspect_delays_us: [u64; MAX_EXECUTOR_COUNT],
     /// Outcomes of slot-bound ids below this slot may have been dropped.
     pub retention_watermark: Slot,
+    /// The synced watermark that each peer has reported in the epoch `epoch_number`, or zero. This executor's own entry passes
+    /// a pin only once the store has all its landings.
+    pub member_watermarks: [Slot; MAX_EXECUTOR_COUNT],
     /// The upper bound of cluster time minus the monotonic clock, which ends windows. Without a bound it is the last
     /// bounded value, or the wall clock's.
     pub clock_offset_us: i64,
@@ -59,7 +62,7 @@ pub struct View {
     pub acknowledged_stop: Option<bool>,
     /// The id of this executor's stop, once every member has stored it and nothing can land any more.
     pub final_stop: Option<StopId>,
-    /// For operators. A shard acts on its [`Membership`](crate::Membership) instead.
+    /// A shard counts votes and closes under its [`Membership`](crate::Membership) instead.
     pub epoch_number: EpochNumber,
     pub members: ExecutorSet,
     pub synced_members: ExecutorSet,

@@ -1,6 +1,6 @@
 //! The checker of what an outcome says about its request; it shares no logic with the protocol.
 
-use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome, TokenId};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome, Request, TokenId};
 
 use crate::History;
 use crate::history::{IntentHistory, StopEvent};
@@ -12,6 +12,14 @@ pub(crate) fn list_tokens(intent: &IntentHistory, landing: &LandedTransaction) -
     calls.map(|call| call.request.token).collect()
 }
 
+/// Returns the token of the request that had a certificate for the bytes of `landing`, if one had.
+pub(crate) fn find_certified_token(intent: &IntentHistory, landing: &LandedTransaction) -> Option<Option<TokenId>> {
+    let digest = landing.transaction.to_digest();
+    let mut requests = intent.calls.iter().filter(|call| !call.is_query).map(|call| &call.request);
+    let is_certified = |request: &&Request| intent.certified_versions.contains(&(request.compute_hashes().0, digest));
+    requests.find(is_certified).map(|request| request.token)
+}
+
 fn has_lost_disk(history: &History, executor: ExecutorIndex) -> bool {
     history.stop_events.iter().any(|&(_, index, event)| (index, event) == (executor, StopEvent::DiskLost))
 }
@@ -21,6 +29,11 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
     let tokens = list_tokens(intent, landing);
     if let Some(token) = intent.stored_tokens.iter().find(|&&token| !tokens.contains(&Some(token))) {
         return Err(format!("an outcome has token={token:?}, expected one of {tokens:?}"));
+    }
+    if let Some(certified_token) = find_certified_token(intent, landing)
+        && let Some(token) = intent.stored_tokens.iter().find(|&&token| Some(token) != certified_token)
+    {
+        return Err(format!("an outcome has token={token:?}, expected certified_token={certified_token:?}"));
     }
     if intent.stored_tokens.iter().any(|token| Some(token) != intent.stored_tokens.first()) {
         return Err(format!("the outcomes have different tokens={:?}", intent.stored_tokens));

@@ -187,7 +187,7 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
     Ok(())
 }
 
-/// A refusal is as durable in its members' acceptances as in its outcome. Members past the retention keep neither.
+/// A refusal is as durable in its members' acceptances as in its outcome.
 fn is_answer_durable(history: &History, intent: &IntentHistory, given: &GivenAnswer) -> bool {
     let Answer::Final { outcome, .. } = &given.answer else { return true };
     let is_accepted = |value: &RefusalValue| {
@@ -196,10 +196,7 @@ fn is_answer_durable(history: &History, intent: &IntentHistory, given: &GivenAns
     let acceptances =
         intent.acceptances.iter().filter(|(_, time_us, value)| *time_us <= given.time_us && is_accepted(value));
     let acceptors: ExecutorSet = acceptances.map(|acceptance| acceptance.0).collect();
-    let retention_end = outcome.pinned_slot.zip(history.retention_slots).filter(|_| outcome.is_slot_bound);
-    let may_have_abstainers =
-        retention_end.is_some_and(|(slot, count)| slot + count < history.ledger.get_newest_slot(given.time_us));
-    (given.outcome_holders | acceptors).len() >= history.quorum_size || may_have_abstainers && !acceptors.is_empty()
+    (given.outcome_holders | acceptors).len() >= history.quorum_size
 }
 
 fn check_agreed_refusal(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
@@ -316,11 +313,8 @@ fn check_scan_gaps(history: &History, key: IntentKey, intent: &IntentHistory) ->
     gap.map_or(Ok(()), |(executor, _)| Err(format!("executor={executor} recovered without the landing")))
 }
 
-fn check_alarms(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
-    // A voter whose blocks omit or trail a landing forgets its vote when the id leaves the retention.
-    let may_be_forgotten =
-        history.retention_slots.is_some() && intent.calls.iter().any(|call| call.request.flags.is_slot_bound);
-    if !intent.foreign_at.is_empty() && !may_be_forgotten {
+fn check_alarms(_: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    if !intent.foreign_at.is_empty() {
         return Err(format!("executors={:?} reported a foreign landing", intent.foreign_at));
     }
     match intent.reports.iter().find(|(_, event)| *event == Event::Contradiction) {

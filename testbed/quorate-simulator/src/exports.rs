@@ -68,9 +68,8 @@ pub(crate) fn check_exports(history: &History, key: IntentKey, intent: &IntentHi
         let is_landing_due = history.iter_landings(key).any(|landing| {
             landing.slot < sample.checkpoint_slot && (!is_slot_bound || landing.slot >= sample.retention_watermark)
         });
-        // A member abstains from the refusal of an id whose pin has left its retention, and may miss the outcome.
         let is_refusal_due = intent.stored_refusals.iter().any(|refusal| {
-            let is_retained = !refusal.is_slot_bound || refusal.pinned_slot >= Some(sample.retention_watermark);
+            let is_retained = !refusal.is_slot_bound || refusal.slot >= sample.retention_watermark;
             refusal.slot < sample.checkpoint_slot && is_retained
         });
         (is_landing_due || is_refusal_due) && !sample.keys.contains(&key)

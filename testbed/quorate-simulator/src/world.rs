@@ -228,7 +228,8 @@ impl World {
             history.may_lose_majority_stop |=
                 sources.active.len() < history.quorum_size && (sources.all - self.damaged).len() < history.quorum_size;
             // The original of a clone counts until it has started again.
-            let is_repaired = tracker.is_synced() || !tracker.get_members().contains(machine);
+            let is_repaired =
+                (tracker.is_synced() || !tracker.get_members().contains(machine)) && !process.lacks_requests();
             if is_repaired
                 && self.cloned_starts[machine] != Some(process.id.start_number)
                 && self.environment.conditions[machine].clone_peers.is_none()

@@ -8,7 +8,6 @@ mod copies;
 mod epochs;
 mod fee_payers;
 mod inherited_damage;
-mod majority_watermark;
 mod member_policy;
 mod recovery_wait;
 mod send_lease;
@@ -17,6 +16,7 @@ mod state_log;
 mod stop;
 mod transfers;
 mod view;
+mod watermarks;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -154,6 +154,7 @@ pub struct MembershipTracker {
     initial_final_block: BlockTime,
     unlogged_damage: Option<UnloggedDamage>,
     sync_peak: view::RecentPeak,
+    watermarks: watermarks::Watermarks,
     next_heartbeat_us: u64,
     next_progress_us: u64,
     /// The newest slot on which this executor can vote, and when it arrived.
@@ -188,6 +189,7 @@ impl MembershipTracker {
             initial_final_block: progress.final_block,
             unlogged_damage: None,
             sync_peak: view::RecentPeak::default(),
+            watermarks: watermarks::Watermarks::default(),
             next_heartbeat_us: 0,
             next_progress_us: 0,
             newest_slot: (0, 0),
@@ -333,7 +335,7 @@ impl MembershipTracker {
             && self.log.is_synced(self.log.appended_sequence)
         {
             self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
-            self.adopt_majority_watermark();
+            self.advance_watermark();
             self.append_persistent_state();
         }
         if now_us >= self.next_heartbeat_us {
@@ -369,7 +371,7 @@ impl MembershipTracker {
     fn create_heartbeat(&self, now_us: u64, receiver: ExecutorIndex) -> Heartbeat {
         let peer = &self.peers[receiver];
         let extension = HeartbeatExtension {
-            retention_watermark: self.progress.retention_watermark,
+            retention_watermark: self.watermarks.synced_slot,
             stop: self.create_stop_status(),
             candidate_digest: self.epochs.candidate_digest,
             proposal: self.epochs.proposal,
@@ -474,6 +476,7 @@ impl MembershipTracker {
                 if (find_slow(0) - inactive).contains(peer) { peers[peer].vote_delay_us / 1000 * 1000 } else { 0 }
             }),
             retention_watermark: self.progress.retention_watermark,
+            member_watermarks: self.list_member_watermarks(),
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),

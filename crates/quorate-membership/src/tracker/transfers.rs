@@ -58,10 +58,11 @@ impl MembershipTracker {
     /// Reports what the first `outcome_count` outcomes of the store include. They are synced.
     pub fn raise_coverage(&mut self, coverage: Coverage, outcome_count: u64) {
         self.raise_outcome_count(outcome_count);
-        let Coverage { followed, verified, checkpoint } = &mut self.progress.coverage;
+        let Coverage { followed, verified, checkpoint, positions } = &mut self.progress.coverage;
         *followed = coverage.followed.max(*followed);
         *verified = coverage.verified.max(*verified);
         *checkpoint = coverage.checkpoint.max(*checkpoint);
+        positions.iter_mut().zip(coverage.positions).for_each(|(position, other)| *position = other.max(*position));
     }
 
     /// Starts the scanner, once. This executor vouches for the blocks that it skips, so a source must have verified them, or

@@ -53,6 +53,7 @@ impl<D: Driver> ShardWorker<D> {
         for (member, waited_us) in self.shard.effects.awaited_members.drain(..) {
             self.outgoing.push(RouterInput::AwaitedMembers { members: ExecutorSet::from_index(member), waited_us });
         }
+        self.outgoing.extend(self.shard.effects.demanded_watermark.take().map(RouterInput::DemandedWatermark));
         for (waiter, reply) in self.shard.answers.drain(..) {
             self.outgoing.push(RouterInput::Reply(waiter, reply));
         }

@@ -3,6 +3,7 @@
 //!
 //! The flag in the store is the only state, so a restart or a replaced disk repeats no finished audit and loses none.
 
+mod attribution;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -112,7 +113,7 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
                 replies.push(reply);
             }
         }
-        let rules = VerdictRules { quorum_size: cluster.get_quorum_size(), peer_count: cluster.peers.len() };
+        let rules = VerdictRules { quorums: &cluster.quorums, peer_count: cluster.peers.len() };
         let (now_us, mut changed, mut foreign_keys) = (host.get_driver().get_monotonic_us(), Vec::new(), Vec::new());
         for (landing, stored) in &mut landings {
             let hash = H::Driver::hash_key(landing.key);
@@ -150,6 +151,9 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
         Ok(PeerReplicas {
             replicas: replicas.into_iter().map(|replica| (replica.key, replica)).collect(),
             settled_hashes: reply.settled_hashes.into_iter().filter(|_| reply.is_witness).collect(),
+            inert_end_slot: Some(reply.status.retention_watermark)
+                .filter(|&slot| slot > 0)
+                .map_or(0, |slot| slot + self.host.get_cluster().settings.lifetime_slots),
             dropped_end_slot: reply.status.retention_watermark.min(reply.status.verified.slot + 1),
         })
     }
@@ -162,6 +166,8 @@ struct PeerReplicas {
     settled_hashes: BTreeSet<u64>,
     /// The peer has stored every landing before this slot, and its retention may have dropped it.
     dropped_end_slot: u64,
+    /// The intent of a landing before this slot may be past the peer's retention. It then counts as settled, even with a vote.
+    inert_end_slot: u64,
 }
 
 impl PeerReplicas {
@@ -172,6 +178,7 @@ impl PeerReplicas {
             }
             _ if !self.settled_hashes.contains(&hash) => Evidence::Unsettled,
             _ if stored.slot < self.dropped_end_slot && !self.replicas.contains_key(&stored.key) => Evidence::Dropped,
+            _ if stored.slot < self.inert_end_slot => Evidence::Unsettled,
             _ => Evidence::Absent,
         }
     }

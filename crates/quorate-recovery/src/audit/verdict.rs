@@ -3,7 +3,10 @@
 //! One executor's missing messages are no evidence of a theft, because any fault can cause them. But a voter's outcome has
 //! the action's hash, and at least one voter's disk is intact. So a landing is foreign if no executor knows that hash.
 
+use quorate_rules::Quorums;
 use quorate_types::{Outcome, OutcomeDetails};
+
+use super::attribution::{Attribution, attribute_landing};
 
 /// A quorum includes a voter, but that disk may be stale. So an alarm waits this long for the peers beyond a quorum.
 const PEER_TIMEOUT_US: u64 = 30_000_000;
@@ -31,8 +34,8 @@ pub(super) enum Verdict {
     Foreign(Outcome),
 }
 
-pub(super) struct VerdictRules {
-    pub quorum_size: usize,
+pub(super) struct VerdictRules<'a> {
+    pub quorums: &'a Quorums,
     pub peer_count: usize,
 }
 
@@ -41,7 +44,7 @@ pub(super) fn is_conclusive(replica: &Outcome) -> bool {
     !replica.is_provisional && (replica.action_hash.is_some() || replica.is_slot_bound || replica.is_migrated)
 }
 
-impl VerdictRules {
+impl VerdictRules<'_> {
     /// `evidence` has an element for each peer that has replied. `suspected_us` is when a quorum first held the landing
     /// without an action hash.
     pub fn decide_verdict(
@@ -62,16 +65,19 @@ impl VerdictRules {
         replicas.iter().for_each(|replica| _ = outcome.merge(replica));
         let is_final_elsewhere = !std::mem::replace(&mut outcome.is_provisional, false);
         let dropped_count = evidence.iter().filter(|evidence| matches!(evidence, Evidence::Dropped)).count();
-        if dropped_count + 1 >= self.quorum_size {
-            return Verdict::Final(Outcome { is_slot_bound: true, ..remove_request(outcome) });
+        // An executor that has not finished the intent may be a voter.
+        let are_all_settled =
+            evidence.iter().filter(|evidence| !matches!(evidence, Evidence::Unsettled)).count() == self.peer_count;
+        let lacks_voter = replicas.iter().all(|replica| replica.action_hash.is_none());
+        if dropped_count + 1 >= self.quorums.get_size() || dropped_count > 0 && are_all_settled && lacks_voter {
+            outcome.clear_request();
+            return Verdict::Final(Outcome { is_slot_bound: true, ..outcome });
         }
-        // An executor that has not finished the intent may still see the certificate.
-        let settled_count = evidence.iter().filter(|evidence| !matches!(evidence, Evidence::Unsettled)).count();
-        if replicas.iter().all(|replica| replica.action_hash.is_none()) {
-            if replicas.len() < self.quorum_size || dropped_count > 0 {
+        if lacks_voter {
+            if replicas.len() < self.quorums.get_size() || dropped_count > 0 {
                 return Verdict::Provisional(stored.clone());
             }
-            if settled_count == self.peer_count {
+            if are_all_settled {
                 return Verdict::Foreign(outcome);
             }
             let has_timed_out = now_us >= *suspected_us.get_or_insert(now_us) + PEER_TIMEOUT_US;
@@ -80,47 +86,50 @@ impl VerdictRules {
         if is_final_elsewhere {
             return Verdict::Final(outcome);
         }
-        if replicas.len() + dropped_count <= self.peer_count {
-            return Verdict::Provisional(Outcome { is_provisional: true, ..outcome });
-        }
-        // Requests of two tokens or labels can have equal bytes, and either is true. Every executor chooses the least.
-        let requests = replicas.iter().map(|replica| &replica.details).filter(|details| !details.metadata.is_empty());
-        if let Some(least) = requests.clone().min_by_key(|details| (details.token, &details.metadata)) {
-            // The caps have reserved the charge of the certified request, so a guess could make their sums too low.
-            let charge = least.charge.clone().filter(|_| requests.clone().all(|other| other.charge == least.charge));
-            outcome.details =
-                OutcomeDetails { token: least.token, metadata: least.metadata.clone(), charge, ..outcome.details };
-        }
+        let is_complete = replicas.len() + dropped_count > self.peer_count;
+        let request = match attribute_landing(self.quorums, &replicas) {
+            // An executor has seen the certificate, but has not built the request.
+            _ if !outcome.voters.is_empty() && (is_complete || outcome.details.charge.is_some()) => {
+                outcome.details.clone()
+            }
+            Attribution::Certified(replica, voters) => {
+                outcome.voters = voters;
+                replica.details.clone()
+            }
+            _ if !is_complete => return Verdict::Provisional(Outcome { is_provisional: true, ..outcome }),
+            Attribution::Unrivaled(replica) if dropped_count == 0 => replica.details.clone(),
+            Attribution::Unrivaled(_) | Attribution::Ambiguous => OutcomeDetails::default(),
+        };
+        let OutcomeDetails { token, metadata, charge, .. } = request;
+        outcome.details = OutcomeDetails { token, metadata, charge, vote: None, ..outcome.details };
         Verdict::Final(outcome)
     }
 }
 
-fn remove_request(mut outcome: Outcome) -> Outcome {
-    (outcome.details.token, outcome.details.metadata, outcome.details.charge) = Default::default();
-    outcome
-}
-
 #[cfg(test)]
 mod tests {
-    use quorate_types::{ActionHash, BlockTime, IntentKey, RequestMetadata, Signature, TokenId};
+    use quorate_types::{ActionHash, BlockTime, ExecutorSet, IntentKey, LastVote, RequestMetadata, Signature, TokenId};
 
     use super::*;
 
-    /// The outcome of a `b`lock's reader, a `c`ertificate's holder, a voter whose log names the token `x` or `y`, or of a
-    /// peer that has found it `f`oreign.
-    fn create_outcome(kind: char) -> Outcome {
+    /// The outcome of a `b`lock's reader, a `c`ertificate's holder, or a peer that has found it `f`oreign. `x` and `y` are
+    /// first votes for those tokens, `p` and `q` the same but excluding the last executor, and `Y` is a second vote.
+    fn create_outcome((index, kind): (usize, char)) -> Outcome {
         let mut outcome = Outcome::from_landing(IntentKey([1; 16]), Signature([2; 64]), BlockTime::default());
-        if "cxy".contains(kind) {
+        if let Some((_, name)) = "cxypqY".chars().zip("cxyxyy".chars()).find(|(other, _)| *other == kind) {
             outcome.action_hash = Some(ActionHash(3));
-            outcome.details.token = Some(TokenId::from_name(&kind.to_string()));
+            outcome.details.token = Some(TokenId::from_name(&name.to_string()));
             outcome.details.metadata = RequestMetadata::new("id", None, None);
+            let excluded = ExecutorSet::from_iter("pq".contains(kind).then_some(4));
+            outcome.details.vote =
+                (kind != 'c').then_some(LastVote { voter: index as u8, round: (kind == 'Y').into(), excluded });
         }
         Outcome { is_provisional: !"cf".contains(kind), ..outcome }
     }
 
     /// The first of `kinds` is the stored outcome. A peer may also `l`ack it, have `d`ropped it, be `u`nsettled or `s`ilent.
     fn describe_verdicts(kinds: &str) -> [String; 2] {
-        let outcomes = Vec::from_iter(kinds.chars().map(create_outcome));
+        let outcomes = Vec::from_iter(kinds.chars().enumerate().map(create_outcome));
         let to_evidence = |(kind, outcome)| match kind {
             's' => None,
             'l' => Some(Evidence::Absent),
@@ -129,7 +138,8 @@ mod tests {
             _ => Some(Evidence::Replica(outcome)),
         };
         let evidence = Vec::from_iter(kinds.chars().zip(&outcomes).skip(1).filter_map(to_evidence));
-        let (rules, mut suspected_us) = (VerdictRules { quorum_size: 3, peer_count: 4 }, None);
+        let quorums = Quorums::new(5);
+        let (rules, mut suspected_us) = (VerdictRules { quorums: &quorums, peer_count: 4 }, None);
         [5, 5 + PEER_TIMEOUT_US].map(|now_us| {
             match rules.decide_verdict(&outcomes[0], &evidence, &mut suspected_us, now_us) {
                 Verdict::Provisional(outcome) if outcome.is_provisional => "undecided".to_owned(),
@@ -156,7 +166,8 @@ mod tests {
             ("bbbbu", ["undecided", "suspected"]),
             ("bblll", ["undecided"; 2]),
             ("bbsss", ["undecided"; 2]),
-            ("bbbbd", ["undecided"; 2]),
+            ("bbbbd", ["expired"; 2]),
+            ("bbbsd", ["undecided"; 2]),
             ("bbddd", ["expired"; 2]),
         ] {
             assert_eq!(describe_verdicts(kinds), expected, "kinds={kinds}");
@@ -164,16 +175,23 @@ mod tests {
     }
 
     #[test]
-    fn logs_decide_the_request_only_if_all_have_replied() {
+    fn votes_decide_the_request_if_no_other_can_have_had_a_certificate() {
         let least = ["x", "y"].into_iter().min_by_key(|name| TokenId::from_name(name)).unwrap();
         for (kinds, expected) in [
             ("bxxxb", "x"),
-            ("xxxyb", least),
-            ("yxxxb", least),
+            ("yxxxb", "x"),
+            ("xyyyb", "y"),
+            ("xxxss", "x"),
             ("xxxyc", "c"),
-            ("xxxx", "undecided"),
-            ("xxxxu", "undecided"),
-            ("xxxxl", "undecided"),
+            ("xxYbb", "y"),
+            ("xxqqb", "x"),
+            ("ppyyb", "y"),
+            ("ppqqb", least),
+            ("xxyyb", "null"),
+            ("xxbbd", "null"),
+            ("xxbb", "undecided"),
+            ("xxbbu", "undecided"),
+            ("xxbbl", "undecided"),
         ] {
             assert_eq!(describe_verdicts(kinds), [expected; 2], "kinds={kinds}");
         }

@@ -28,6 +28,8 @@ pub(crate) struct TransferResult {
     pub counts: TransferCounts,
     /// The outcomes of a [`Selection::Hashes`]. The caller compares the peers' replicas before it merges one.
     pub replicas: Vec<Outcome>,
+    /// Where the next transfer of the same selection resumes.
+    pub position: StorePosition,
 }
 
 enum PageState {
@@ -59,13 +61,14 @@ pub(crate) struct Transfer<'a, H: Host> {
     pages: VecDeque<Page>,
     window_count: usize,
     counts: TransferCounts,
+    position: StorePosition,
 }
 
 impl<'a, H: Host> Transfer<'a, H> {
     pub fn new(host: &'a H, peer: ExecutorIndex, selection: Selection) -> Self {
         let is_start = matches!(selection, Selection::State { .. }) && !host.is_ready();
-        let (pages, counts) = Default::default();
-        Self { host, peer, selection, is_start, pages, window_count: INITIAL_WINDOW_COUNT, counts }
+        let (pages, counts, position) = Default::default();
+        Self { host, peer, selection, is_start, pages, window_count: INITIAL_WINDOW_COUNT, counts, position }
     }
 
     /// Returns once this store has every selected outcome that the peer had before its reply.
@@ -111,7 +114,12 @@ impl<'a, H: Host> Transfer<'a, H> {
                         let state = spending.ok_or_else(create_frame_error)?;
                         self.host.import_spending_state(self.peer, reply.status.phase == Phase::Active, state);
                     }
-                    return Ok(TransferResult { reply: *reply, counts: self.counts, replicas });
+                    return Ok(TransferResult {
+                        reply: *reply,
+                        counts: self.counts,
+                        replicas,
+                        position: self.position,
+                    });
                 }
                 _ => return Err(create_frame_error()),
             }
@@ -163,6 +171,7 @@ impl<'a, H: Host> Transfer<'a, H> {
                 }
             }
             while let Some(page) = self.pages.pop_front_if(|page| matches!(page.state, PageState::Stored)) {
+                self.position = page.end_position;
                 if matches!(self.selection, Selection::State { .. }) {
                     self.host.get_recovery_state().positions.lock()[self.peer] = page.end_position;
                 }

@@ -31,6 +31,7 @@ pub async fn serve_transfers(host: &impl Host, stream: &mut impl CatchUpStream) 
         let reply = match &request.selection {
             Selection::State { .. } => send_state(host, stream, &request).await?,
             Selection::Landings { .. } => send_landings(host, stream, &request).await?,
+            Selection::Refusals { .. } => send_refusals(host, stream, &request).await?,
             Selection::Hashes(hashes) => send_replicas(host, stream, hashes).await?,
         };
         stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await?;
@@ -68,13 +69,16 @@ async fn send_state<H: Host>(
     // The long part goes first, so that the state below is recent when it arrives.
     let mut pages = PageSender::new(host, stream, request, incarnation);
     pages.offer_outcomes().await?;
-    let reply = create_reply(host).await;
+    let mut reply = create_reply(host).await;
     if reply.status.phase == Phase::Starting {
         return Err(create_source_error());
     }
     // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
-    let unfinished = host.list_unfinished_intents().await;
+    let mut unfinished = host.list_unfinished_intents().await;
+    unfinished.iter_mut().flat_map(|intent| &mut intent.requests).for_each(|request| request.vote = None);
     pages.send_remaining_outcomes().await?;
+    // The watermark has passed every outcome and every accepted value that was dropped meanwhile.
+    reply.status.retention_watermark = reply.status.retention_watermark.max(host.get_view().retention_watermark);
     for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
         stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
     }
@@ -115,6 +119,18 @@ async fn send_landings<H: Host>(
     pages.send_remaining_outcomes().await.map(|()| reply)
 }
 
+/// No rule relies on the reply, so the log need not sync the requester's incarnation.
+async fn send_refusals<H: Host>(
+    host: &H,
+    stream: &mut impl CatchUpStream,
+    request: &TransferRequest,
+) -> io::Result<TransferReply> {
+    let incarnation =
+        host.accept_request(request.sender, BlockTime::default()).await.ok_or_else(create_source_error)?;
+    PageSender::new(host, stream, request, incarnation).offer_outcomes().await?;
+    Ok(create_reply(host).await)
+}
+
 /// Sends the intact outcomes whose keys have one of `hashes`.
 async fn send_replicas<H: Host>(
     host: &H,
@@ -151,7 +167,7 @@ async fn send_replicas<H: Host>(
 
 async fn list_unfinished_hashes<H: Host>(host: &H) -> BTreeSet<u64> {
     let (intents, retention_watermark) = (host.list_unfinished_intents().await, host.get_view().retention_watermark);
-    // A recovering executor keeps the intents that are past the retention until its activation.
+    // An intent past the retention may stay until the requester's repair has ended.
     let retained = intents
         .iter()
         .filter(|intent| intent.terms.kind.get_bound_slot().is_none_or(|slot| slot >= retention_watermark));
@@ -193,7 +209,11 @@ impl<'a, H: Host, S: CatchUpStream> PageSender<'a, H, S> {
     fn new(host: &'a H, stream: &'a mut S, request: &'a TransferRequest, incarnation: Incarnation) -> Self {
         // After a crash or a rollback, the same sequence numbers can hold other outcomes.
         let position = match request.selection {
-            Selection::State { position, .. } if position.incarnation == incarnation => position,
+            Selection::State { position, .. } | Selection::Refusals { position, .. }
+                if position.incarnation == incarnation =>
+            {
+                position
+            }
             _ => StorePosition { incarnation, outcome_count: 0 },
         };
         Self { host, stream, request, position, page_count: 0 }

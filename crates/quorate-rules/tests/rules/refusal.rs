@@ -1,8 +1,7 @@
 //! How a prover chooses a refusal's value. The simulator's model checks that only one becomes final.
 
 use quorate_rules::{
-    Incarnation, Incarnations, MemberState, MemberStates, Proposal, ProverStep, RefusalState, RefusalValue,
-    RefusedRequest, ViewId,
+    Incarnation, Incarnations, MemberState, MemberStates, Proposal, ProverStep, RefusalValue, RefusedRequest, ViewId,
 };
 use quorate_types::RefusalReason::*;
 use quorate_types::{BlockTime, ExecutorSet, RefusalReason, Slot};
@@ -57,25 +56,4 @@ fn view_rises_with_the_epoch_and_with_the_incarnation_of_each_member() {
     let views = fields.map(|fields| create_view(0, 1, fields));
     assert!(views.is_sorted_by(|earlier, later| earlier < later) && views[3] < create_view(1, 1, fields[0]));
     assert_eq!(create_view(0, 3, fields[3]), views[0], "executor 3 is no member");
-}
-
-/// The last member passes the retention between its replies to two provers, and each of those reaches one other member first.
-#[test]
-#[should_panic(expected = "the view has no final value")]
-fn known_issue_abstention_between_two_provers_stalls_a_refusal_until_the_next_view() {
-    let drafts = [1, 2, 3].map(|slot| create_draft(StalePin, slot, None));
-    let proposals =
-        [find_proposal(&drafts), find_proposal(&[drafts[0].clone(), drafts[1].clone(), MemberState::Abstained])];
-    let mut members = proposals.map(|proposal| RefusalState {
-        earliest_block: BlockTime::default(),
-        request: RefusedRequest::default(),
-        accepted: Some(proposal),
-    });
-    let list_states = |members: &[RefusalState; 2]| {
-        let [first, second] = members.clone().map(|member| MemberState::Accepted(member.accepted.unwrap()));
-        [first, second, MemberState::Abstained]
-    };
-    let proposal = find_proposal(&list_states(&members));
-    members.iter_mut().for_each(|member| _ = member.accept_proposal(ViewId::default(), &proposal));
-    assert!(matches!(find_step(&list_states(&members)), ProverStep::Final(_)), "the view has no final value");
 }

@@ -5,7 +5,8 @@
 //! (6), the request data's offset in the file (4), length (2) and CRC-32 (4), and a CRC-32 that starts from the sequence
 //! number. Zero stands for an empty field. A fee or a lead that does not fit is stored as empty.
 //!
-//! The request data is the Postcard encoding of the pinned slot, the action hash, the token, the metadata and the charge.
+//! The request data is the Postcard encoding of the pinned slot, the action hash, the token, the metadata, the charge and the
+//! vote.
 
 use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
@@ -59,13 +60,13 @@ pub(super) fn encode_fields(outcome: &Outcome) -> Fields {
 
 /// Appends the request data of `outcome` to `output`.
 pub(super) fn encode_request_data(outcome: &Outcome, output: &mut Vec<u8>) {
-    let OutcomeDetails { token, metadata, charge, .. } = &outcome.details;
-    let value = (outcome.pinned_slot, outcome.action_hash, token, metadata, charge);
+    let OutcomeDetails { token, metadata, charge, vote, .. } = &outcome.details;
+    let value = (outcome.pinned_slot, outcome.action_hash, token, metadata, charge, vote);
     postcard::to_io(&value, output).expect("a vector takes any value");
 }
 
 pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Outcome, DecodeError> {
-    let (pinned_slot, action_hash, token, metadata, charge) = postcard::from_bytes(request_data)
+    let (pinned_slot, action_hash, token, metadata, charge, vote) = postcard::from_bytes(request_data)
         .map_err(|_| DecodeError::OutOfRange { field: "request data", value: request_data.len() as u64 })?;
     let (mut input, mut key, mut signature, mut error) = (&fields[..], IntentKey([0; 16]), Signature([0; 64]), [0; 6]);
     input.copy_to_slice(&mut key.0);
@@ -95,7 +96,7 @@ pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Out
         is_slot_bound: flags & SLOT_BOUND_FLAG != 0,
         is_provisional: flags & PROVISIONAL_FLAG != 0,
         is_migrated: flags & MIGRATED_FLAG != 0,
-        details: OutcomeDetails { time_ms, token, metadata, fee_payer, execution, charge },
+        details: OutcomeDetails { time_ms, token, metadata, fee_payer, execution, charge, vote },
     })
 }
 

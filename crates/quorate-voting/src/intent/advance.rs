@@ -52,12 +52,12 @@ impl<W> Intent<W> {
             self.update_outcome(context, outcome, OutcomeSource::Peer);
             return true;
         }
-        if context.shared.coverage.is_outside_retention(kind) {
-            voting.send_abstention(context);
+        if let Some(slot) = kind.get_bound_slot().filter(|_| context.shared.coverage.is_outside_retention(kind)) {
+            let is_retained = is_known && !voting.poll_retention_end(context, slot);
             // The watermark in the reply shows that it is no denial.
             self.send_no_record(context);
             self.answer_clients(&Answer::OutsideRetention, answers);
-            return false;
+            return is_retained;
         }
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);

@@ -1,6 +1,5 @@
 //! Passes the peers' messages to their intents.
 
-use quorate_rules::MemberState;
 use quorate_types::{ExecutorIndex, KeyPrefix};
 use quorate_wire::{IntentTerms, KeyHead, Message};
 use smallvec::SmallVec;
@@ -109,11 +108,6 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 context.header.update_kind(terms.kind);
                 context.header.deadline_ms.get_or_insert(terms.deadline_ms);
                 intent.handle_proposal(context, sender, &proposal);
-            }),
-            Message::Abstention { key, view } => self.update_by_key(key, |intent, context| {
-                if let Some(voting) = intent.get_voting_mut() {
-                    voting.handle_member_state(context, sender, *view, MemberState::Abstained);
-                }
             }),
             Message::Claim { terms, check, claim, is_issuer } => self.update_with_terms(terms, |voting, context| {
                 voting.handle_claim(context, (sender, is_issuer), check, claim);

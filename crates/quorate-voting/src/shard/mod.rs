@@ -226,7 +226,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let to_unfinished = |Entry { header, intent }: &Entry<W>| {
             let voting = intent.get_voting().filter(|_| header.kind != IntentKind::DryRun)?;
             let max_expiry_slot = voting.get_records().find_max_expiry_slot(own_index)?;
-            let requests = voting.get_candidates().list_summaries().into_vec();
+            let last_vote = voting.get_records().get_own_record(own_index).find_last_vote(own_index);
+            let requests = voting.get_candidates().list_summaries(last_vote).into_vec();
             let close = voting.get_tally().get_close(own_index);
             Some(UnfinishedIntent {
                 terms: header.get_terms(),

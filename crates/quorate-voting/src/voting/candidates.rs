@@ -1,7 +1,7 @@
 //! The requests for one intent, and this executor's builds of them.
 
 use quorate_rules::{RefusedRequest, Tally, Version};
-use quorate_types::{BuildError, BuiltTransaction, MAX_EXECUTOR_COUNT, RefusalReason, Request, RequestHash, TokenId};
+use quorate_types::{BuildError, BuiltTransaction, LastVote, MAX_EXECUTOR_COUNT, RefusalReason, Request, RequestHash, TokenId};
 use quorate_wire::{Claim, RequestSummary, RequestTag, VoteCheck};
 use smallvec::SmallVec;
 
@@ -35,9 +35,13 @@ impl Candidates {
         self.token
     }
 
-    /// Returns a summary of each request, the earliest first.
-    pub fn list_summaries(&self) -> SmallVec<[RequestSummary; 1]> {
-        self.summaries.iter().cloned().chain(self.list.iter().map(Candidate::to_summary)).collect()
+    /// Returns a summary of each request, the earliest first. `last_vote` is this process's, with the hash of its request.
+    pub fn list_summaries(&self, last_vote: Option<(RequestHash, LastVote)>) -> SmallVec<[RequestSummary; 1]> {
+        let to_summary = |candidate: &Candidate| RequestSummary {
+            vote: last_vote.filter(|(request_hash, _)| *request_hash == candidate.request_hash).map(|(_, vote)| vote),
+            ..candidate.to_summary()
+        };
+        self.summaries.iter().cloned().chain(self.list.iter().map(to_summary)).collect()
     }
 
     /// Returns what a refusal keeps of the earliest request.
@@ -47,14 +51,14 @@ impl Candidates {
             token,
             metadata,
         };
-        self.list_summaries().into_iter().next().map(to_request).unwrap_or_default()
+        self.list_summaries(None).into_iter().next().map(to_request).unwrap_or_default()
     }
 
     /// Keeps those of `summaries` that tell something new.
     pub fn restore_summaries(&mut self, summaries: &[RequestSummary]) {
         for summary in summaries {
             let is_covered_by = |known: &RequestSummary| match summary.signature_head {
-                _ if known.is_rival_of(summary) => false,
+                _ if known.is_rival_of(summary) || known.vote.is_none() && summary.vote.is_some() => false,
                 Some(_) => known.signature_head == summary.signature_head,
                 None => true,
             };

@@ -11,6 +11,7 @@ mod prover;
 mod records;
 mod refusal;
 mod relay;
+mod retention;
 mod submission;
 mod termination;
 
@@ -281,7 +282,7 @@ impl Voting {
 
     /// Adds what this executor knows of the request that landed to `outcome`, which may come from a block alone. The ledger's
     /// fee and a peer's details take precedence.
-    pub fn complete_outcome(&self, outcome: &mut Outcome) {
+    pub fn complete_outcome(&self, own_index: ExecutorIndex, outcome: &mut Outcome) {
         let OutcomeStatus::Submitted { signature } = outcome.status else { return };
         let (block, report) = (outcome.get_block_time(), self.exchange.find_landing_report(&self.candidates));
         let certified = self.certificate.and_then(|certificate| {
@@ -300,9 +301,12 @@ impl Voting {
         // Only a certificate tells a request from an equal one with another token, so these leave the outcome provisional.
         let has_signature =
             |candidate: &&Candidate| candidate.get_transaction().is_some_and(|built| built.signature == signature);
-        match self.candidates.as_slice().iter().find(has_signature) {
-            Some(built) => _ = outcome.merge(&built.to_outcome(signature, block, ExecutorSet::EMPTY)),
-            None => RequestSummary::complete_outcome(&self.candidates.list_summaries(), outcome),
+        if outcome.is_provisional {
+            let last_vote = self.records.get_own_record(own_index).find_last_vote(own_index);
+            RequestSummary::complete_outcome(&self.candidates.list_summaries(last_vote), outcome);
+        }
+        if let Some(built) = self.candidates.as_slice().iter().find(has_signature) {
+            outcome.merge(&built.to_outcome(signature, block, ExecutorSet::EMPTY));
         }
     }
 

@@ -50,6 +50,11 @@ impl Prover {
         context.shared.member_waits.replace_wait(&mut self.wait, MemberWait::default());
     }
 
+    pub fn update_wait(&mut self, context: &mut Context, members: ExecutorSet) {
+        let start_us = if self.wait.members.is_empty() { context.now_us } else { self.wait.start_us };
+        context.shared.member_waits.replace_wait(&mut self.wait, MemberWait { members, start_us });
+    }
+
     /// Takes the next step of a proven refusal whose own close is synced. Returns the value once it is final.
     pub fn advance_state(
         &mut self,
@@ -64,15 +69,13 @@ impl Prover {
             ProverStep::Final(value) => return Some(value),
             ProverStep::Collect(awaited) => (None, awaited),
             ProverStep::Propose(proposal, awaited) => (Some(proposal), awaited),
-            ProverStep::Abandon => (None, ExecutorSet::EMPTY),
         };
         let is_new_question = proposal != self.proposal;
         if is_new_question {
             (self.proposal, self.asked, self.timeout_count) = (proposal, ExecutorSet::EMPTY, 0);
+            self.end_wait(context);
         }
-        let start_us =
-            if is_new_question || self.wait.members.is_empty() { context.now_us } else { self.wait.start_us };
-        context.shared.member_waits.replace_wait(&mut self.wait, MemberWait { members: awaited, start_us });
+        self.update_wait(context, awaited);
         let receivers = self.choose_receivers(context, awaited);
         if let Some(proposal) = &self.proposal {
             records.accept_proposal(context, candidates, proposal);

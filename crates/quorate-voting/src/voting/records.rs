@@ -155,7 +155,7 @@ impl Records {
     }
 
     /// Returns this executor's newest record, synced or not.
-    fn get_own_record(&self, own_index: ExecutorIndex) -> Record {
+    pub fn get_own_record(&self, own_index: ExecutorIndex) -> Record {
         self.unsynced.get_record().cloned().unwrap_or_else(|| self.tally.get_record(own_index))
     }
 
@@ -171,8 +171,8 @@ impl Records {
         context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
         context.append_log(LogRecord::Intent {
             terms: context.header.get_terms(),
+            requests: candidates.list_summaries(record.find_last_vote(context.shared.cluster.get_own_index())),
             record,
-            requests: candidates.list_summaries(),
             refusal: self.get_refusal_state().cloned().map(Box::new),
             reservations: self.reservations.iter().cloned().collect(),
         })

@@ -43,10 +43,6 @@ impl Voting {
         }
     }
 
-    pub fn send_abstention(&mut self, context: &mut Context) {
-        self.termination.send_abstention(context);
-    }
-
     /// Returns the refusal's value once every member has accepted it.
     pub fn take_final_refusal(&mut self) -> Option<Box<RefusalValue>> {
         self.final_refusal.take()

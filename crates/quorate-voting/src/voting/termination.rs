@@ -8,7 +8,6 @@
 
 use quorate_rules::{MemberState, RefusalValue, ViewId};
 use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
-use quorate_wire::Message;
 
 use super::candidates::Candidates;
 use super::prover::Prover;
@@ -83,13 +82,9 @@ impl Termination {
         }
     }
 
-    /// Tells the peers that have asked for this executor's close that it is past the retention.
-    pub fn send_abstention(&mut self, context: &mut Context) {
-        let receivers = std::mem::take(&mut self.initiators);
-        if context.shared.membership.is_synced {
-            let (key, view) = (context.header.key, Box::new(context.shared.view_id));
-            context.send_message(receivers, Message::Abstention { key, view });
-        }
+    /// Reports that an intent past the retention waits for the watermarks of `members`.
+    pub fn await_members(&mut self, context: &mut Context, members: ExecutorSet) {
+        self.open_prover(context).update_wait(context, members);
     }
 
     /// Notes that `peer` terminates the intent, and leaves it time for that.

@@ -67,6 +67,7 @@ fn create_outcome() -> Outcome {
             },
             metadata: RequestMetadata::new("id", Some("label"), Some("rebalance")),
             charge: Some(Default::default()),
+            vote: None,
         },
         is_provisional: false,
     }
@@ -96,7 +97,7 @@ fn create_proposal() -> Proposal {
         block: BlockTime { slot: 299, time_ms: DEADLINE_MS },
         request: RefusedRequest { pinned_slot: Some(pinned_slot), token, metadata },
     };
-    Proposal { view: ViewId::new(3, ExecutorSet(0b111), &INCARNATIONS), abstainer_count: 1, value }
+    Proposal { view: ViewId::new(3, ExecutorSet(0b111), &INCARNATIONS), value }
 }
 
 fn create_summary() -> RequestSummary {
@@ -107,6 +108,7 @@ fn create_summary() -> RequestSummary {
         signature_head: create_outcome().get_signature().map(Into::into),
         charge: Charge { period_start_s: 18, amounts: [(CapId(0), 5_000), (CapId(1), 19)][..].into() },
         metadata: Default::default(),
+        vote: create_record().find_last_vote(2).map(|(_, vote)| vote),
     }
 }
 
@@ -160,7 +162,6 @@ pub fn list_frames() -> Vec<Frame> {
             query: Some(Box::new(CloseQuery { is_proven: true, request: create_proposal().value.request })),
         },
         Message::Proposal { terms: TERMS, proposal: Box::new(create_proposal()) },
-        Message::Abstention { key, view: Box::new(create_proposal().view) },
         Message::AcknowledgementRequest { key },
         Message::SendNotice { prefix },
         Message::Claim { terms: TERMS, check, claim: create_claim().into(), is_issuer: true },
@@ -221,7 +222,12 @@ fn list_log_records() -> Vec<LogRecord> {
         incarnations: INCARNATIONS,
         chosen_incarnation: INCARNATION,
         final_block: create_block(300),
-        coverage: Coverage { followed: create_block(299), verified: create_block(298), checkpoint: create_block(297) },
+        coverage: Coverage {
+            positions: [quorate_wire::StorePosition { incarnation: INCARNATIONS.0[0], outcome_count: 5 }; 7],
+            followed: create_block(299),
+            verified: create_block(298),
+            checkpoint: create_block(297),
+        },
         outcome_count: 16,
         retention_watermark: 17,
         ..PersistentState::from_init()

@@ -1,6 +1,6 @@
 //! An exhaustive check of the real rules by which members agree on a refusal's value.
 //!
-//! Members close, accept and abstain in separate steps. Any states that members have sent in a view can meet at a prover,
+//! Members close and accept in separate steps. Any states that members have sent in a view can meet at a prover,
 //! so the model needs no network. A start takes any earlier content of the disk, while the old process keeps running as a
 //! clone. It copies one active peer, and may then copy further processes, such as recovering ones on stale disks.
 
@@ -16,25 +16,19 @@ use stateright::{Model, Property};
 pub struct RefusalBounds {
     pub member_count: usize,
     pub start_count: usize,
-    /// How many processes may pass the retention by themselves. Others inherit that from their sources.
-    pub abstention_count: usize,
 }
 
 impl RefusalBounds {
-    const fn new(member_count: usize, start_count: usize, abstention_count: usize) -> Self {
-        Self { member_count, start_count, abstention_count }
+    const fn new(member_count: usize, start_count: usize) -> Self {
+        Self { member_count, start_count }
     }
 
     /// The bounds that the tests explore.
-    pub const SMALL: [Self; 3] = [Self::new(3, 0, 3), Self::new(3, 1, 1), Self::new(4, 0, 2)];
-    pub const LARGE: [Self; 4] = [Self::new(5, 0, 2), Self::new(3, 1, 2), Self::new(3, 2, 0), Self::new(5, 1, 0)];
+    pub const SMALL: [Self; 2] = [Self::new(3, 1), Self::new(4, 0)];
+    pub const LARGE: [Self; 2] = [Self::new(3, 2), Self::new(5, 1)];
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Disk {
-    refusal: Option<RefusalState>,
-    is_past_retention: bool,
-}
+type Disk = Option<RefusalState>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Process {
@@ -55,7 +49,6 @@ pub struct State {
     sent_states: BTreeSet<(usize, ExecutorIndex, MemberState)>,
     proposals: BTreeSet<Proposal>,
     final_values: BTreeSet<RefusalValue>,
-    abstention_count: usize,
 }
 
 type ProcessIndex = usize;
@@ -64,9 +57,8 @@ type ProcessIndex = usize;
 pub enum Action {
     Close(ProcessIndex),
     Accept(ProcessIndex, Proposal),
-    Abstain(ProcessIndex),
     LearnStart(ProcessIndex),
-    Start { member: ExecutorIndex, refusal: Option<RefusalState>, is_past_retention: bool },
+    Start { member: ExecutorIndex, disk: Disk },
     Copy { target: ProcessIndex, source: ProcessIndex },
     Activate(ProcessIndex),
 }
@@ -90,12 +82,16 @@ impl RefusalBounds {
         later.into_iter().any(|other| state.processes[other].member == state.processes[index].member)
     }
 
+    /// Returns the slot at which the close of `member` holds its checkpoint.
+    fn compute_first_slot(&self, member: ExecutorIndex) -> u64 {
+        (member * (self.start_count + 1)) as u64
+    }
+
     fn send_state(&self, state: &mut State, index: ProcessIndex) {
         let Process { member, view_index, disk, .. } = state.processes[index].clone();
-        // Each draft has another block, so each view and each abstention of the last member gives another value.
-        let block = BlockTime { slot: (view_index * self.member_count + member) as u64, time_ms: 0 };
-        let member_state = match disk.refusal.and_then(|refusal| refusal.accepted) {
-            _ if disk.is_past_retention => MemberState::Abstained,
+        // Each view gives another value, and the last member has the latest block.
+        let block = BlockTime { slot: self.compute_first_slot(member) + view_index as u64, time_ms: 0 };
+        let member_state = match disk.and_then(|refusal| refusal.accepted) {
             Some(proposal) => MemberState::Accepted(proposal),
             None => MemberState::Draft(RefusalValue {
                 reason: RefusalReason::QuorumTimeout,
@@ -122,7 +118,7 @@ impl RefusalBounds {
             match prover.find_step() {
                 ProverStep::Propose(proposal, _) => _ = state.proposals.insert(proposal),
                 ProverStep::Final(value) => _ = state.final_values.insert(value),
-                ProverStep::Collect(_) | ProverStep::Abandon => {}
+                ProverStep::Collect(_) => {}
             }
         }
     }
@@ -156,17 +152,12 @@ impl Model for RefusalBounds {
                 continue;
             }
             actions.push(Action::Close(index));
-            if !process.disk.is_past_retention && state.abstention_count < self.abstention_count {
-                actions.push(Action::Abstain(index));
-            }
-            if process.disk.refusal.is_some() {
+            if process.disk.is_some() {
                 actions.extend(state.proposals.iter().map(|proposal| Action::Accept(index, proposal.clone())));
             }
         }
         if start_count < self.start_count {
-            actions.extend(state.snapshots.iter().cloned().map(|(member, Disk { refusal, is_past_retention })| {
-                Action::Start { member, refusal, is_past_retention }
-            }));
+            actions.extend(state.snapshots.iter().cloned().map(|(member, disk)| Action::Start { member, disk }));
         }
     }
 
@@ -174,31 +165,23 @@ impl Model for RefusalBounds {
         let mut next = state.clone();
         match action {
             Action::Close(index) => {
-                let disk = &mut next.processes[index].disk;
-                if disk.refusal.is_none() && !disk.is_past_retention {
-                    let (earliest_block, request) = Default::default();
-                    disk.refusal = Some(RefusalState { earliest_block, request, accepted: None });
-                }
+                let (earliest_block, request) = Default::default();
+                next.processes[index].disk.get_or_insert(RefusalState { earliest_block, request, accepted: None });
                 self.send_state(&mut next, index);
             }
             Action::Accept(index, proposal) => {
                 let process = &mut next.processes[index];
                 let view = self.create_view(state, process.view_index);
-                process.disk.refusal.as_mut()?.accept_proposal(view, &proposal).then_some(())?;
-                self.send_state(&mut next, index);
-            }
-            Action::Abstain(index) => {
-                next.processes[index].disk = Disk { refusal: None, is_past_retention: true };
-                next.abstention_count += 1;
+                process.disk.as_mut()?.accept_proposal(view, &proposal).then_some(())?;
                 self.send_state(&mut next, index);
             }
             Action::LearnStart(index) => next.processes[index].view_index += 1,
-            Action::Start { member, refusal, is_past_retention } => next.processes.push(Process {
+            Action::Start { member, disk } => next.processes.push(Process {
                 member,
                 view_index: state.processes.len() - self.member_count + 1,
                 is_active: false,
                 has_active_source: false,
-                disk: Disk { refusal, is_past_retention },
+                disk,
             }),
             Action::Copy { target, source } => {
                 let view_index = state.processes[target].view_index.max(state.processes[source].view_index);
@@ -206,9 +189,7 @@ impl Model for RefusalBounds {
                 let (source, target) = (&state.processes[source], &mut next.processes[target]);
                 target.view_index = view_index;
                 target.has_active_source |= source.is_active;
-                target.disk.is_past_retention |= source.disk.is_past_retention;
-                match (&mut target.disk.refusal, &source.disk.refusal) {
-                    (refusal, _) if target.disk.is_past_retention => *refusal = None,
+                match (&mut target.disk, &source.disk) {
                     (Some(own), Some(other)) => own.merge(other),
                     (own @ None, other) => own.clone_from(other),
                     (Some(_), None) => {}
@@ -227,16 +208,22 @@ impl Model for RefusalBounds {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("one value per refusal", |_, state| state.final_values.len() <= 1),
-            Property::<Self>::always("every active member holds a final refusal", |model, state| {
+            Property::<Self>::always("every active member holds a final value", |model, state| {
                 let newest_index = state.processes.len() - model.member_count;
                 let holds_refusal = |(index, process): (ProcessIndex, &Process)| {
                     let is_serving = process.is_active && !model.is_superseded(state, index, newest_index);
-                    !is_serving || process.disk.is_past_retention || process.disk.refusal.is_some()
+                    let accepted = process.disk.as_ref().and_then(|refusal| refusal.accepted.as_ref());
+                    !is_serving || accepted.is_some_and(|proposal| state.final_values.contains(&proposal.value))
                 };
                 state.final_values.is_empty() || state.processes.iter().enumerate().all(holds_refusal)
             }),
-            Property::<Self>::sometimes("a final value that differs from another proposal", |_, state| {
-                state.final_values.iter().any(|value| state.proposals.iter().any(|other| other.value != *value))
+            Property::<Self>::always("no value precedes a member's close", |model, state| {
+                let min_slot = model.compute_first_slot(model.member_count - 1);
+                state.final_values.iter().all(|value| value.block.slot >= min_slot)
+            }),
+            Property::<Self>::sometimes("a final value, and another proposal after a start", |model, state| {
+                let has_rival = |value: &RefusalValue| state.proposals.iter().any(|other| other.value != *value);
+                state.final_values.iter().any(|value| model.start_count == 0 || has_rival(value))
             }),
         ]
     }

@@ -97,8 +97,8 @@ fn refusal_reaches_an_executor_that_was_cut_off_although_every_holder_restarted(
     }
     assert_eq!(count_stored_outcomes(&world), [1, 1, 1, 1, 0]);
     world.undo_fault(partition);
-    // E copies the refusal when it rejoins the in-sync set, after 10 healthy seconds.
-    assert!(world.wait_until(13 * SECOND, |world| count_stored_outcomes(world) == [1; 5]));
+    world.run_for(2 * SECOND);
+    assert_eq!(count_stored_outcomes(&world), [1; 5]);
 }
 
 #[test]

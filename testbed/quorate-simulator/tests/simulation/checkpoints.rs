@@ -1,7 +1,7 @@
 //! A checkpoint passes no block with an outcome that the executor lacks.
 
 use quorate_simulator::{ActionKind, FaultKind, Pin, SECOND, Settings, Trigger, World};
-use quorate_types::{ExecutorIndex, Priority, RequestFlags, Slot};
+use quorate_types::{Answer, ExecutorIndex, RequestFlags, Slot};
 
 use crate::fixture::*;
 
@@ -13,6 +13,10 @@ fn get_checkpoint_slot(world: &World, index: ExecutorIndex) -> Slot {
 fn assert_checkpoint_waits(world: &mut World, slot: Slot) {
     world.run_for(4 * SECOND);
     assert!(world.list_outcomes(E).iter().all(|outcome| outcome.key != get_key()), "E has the outcome");
+    assert_checkpoint_stays(world, slot);
+}
+
+fn assert_checkpoint_stays(world: &mut World, slot: Slot) {
     assert!(get_checkpoint_slot(world, E) <= slot, "the checkpoint has passed slot={slot}");
     finish_run(world);
     assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, E) > slot));
@@ -49,12 +53,13 @@ fn checkpoint_of_a_removed_member_waits_for_its_join() {
     drop_messages(&mut world, &[A, B, C, D], &[E]);
     let call = world.fire_trigger(&Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(A) });
     let slot = await_outcome(&mut world, call).slot;
-    assert_checkpoint_waits(&mut world, slot);
+    // E copies the refusal from one member, which proves nothing about further ones.
+    world.run_for(4 * SECOND);
+    assert_checkpoint_stays(&mut world, slot);
 }
 
 #[test]
-#[should_panic(expected = "the landing stays provisional")]
-fn known_issue_landing_whose_voters_restart_stays_provisional_while_an_executor_is_down() {
+fn landing_whose_voters_restart_becomes_final_while_an_executor_is_down() {
     let mut world = start_world(create_settings());
     kill_executors(&mut world, &[E]);
     world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
@@ -70,18 +75,50 @@ fn known_issue_landing_whose_voters_restart_stays_provisional_while_an_executor_
     );
 }
 
-/// Only E has a retention, so that it alone has passed the pin.
-#[test]
-#[should_panic(expected = "the checkpoint has passed")]
-fn known_issue_member_that_abstains_from_a_refusal_can_miss_it() {
+/// Starts a cluster in which only E has a retention, and returns a settlement of an id that is `age_slots` old.
+fn start_world_with_old_id(age_slots: i64) -> (World, Trigger) {
     let settings =
-        Settings { retention_slots: Some(20), archiving_executors: to_set(&[A, B, C, D]), ..create_settings() };
+        Settings { retention_slots: Some(40), archiving_executors: to_set(&[A, B, C, D]), ..create_settings() };
     let mut world = start_world(settings);
-    world.run_for(20 * SECOND);
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
-    let call = world.fire_trigger(&Trigger { flags, settles: true, pin: Pin::Default(-40), ..create_trigger(A) });
-    assert!(world.wait_until(TIMEOUT_US, |world| !get_intent(world).acceptances.is_empty()));
+    world.run_for(30 * SECOND);
+    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+    (world, Trigger { flags, settles: true, pin: Pin::Default(-age_slots), ..create_trigger(A) })
+}
+
+#[test]
+fn id_that_one_member_no_longer_retains_gets_no_refusal() {
+    let (mut world, settlement) = start_world_with_old_id(60);
+    let call = world.fire_trigger(&settlement);
+    drop_messages(&mut world, &[A, B, C, D], &[E]);
+    world.run_for(SECOND);
+    assert_eq!(world.get_result(call), Some(Answer::OutsideRetention));
+    finish_run(&mut world);
+    assert_eq!(get_intent(&world).stored_refusals, []);
+}
+
+/// Returns a cluster in which E has accepted a refusal at the edge of its retention and lacks the outcome, and its slot.
+fn miss_refusal_at_the_edge() -> (World, Slot) {
+    let (mut world, settlement) = start_world_with_old_id(38);
+    let call = world.fire_trigger(&settlement);
+    let has_accepted = |world: &World| get_intent(world).acceptances.iter().any(|acceptance| acceptance.0 == E);
+    assert!(world.wait_until(TIMEOUT_US, has_accepted));
     drop_messages(&mut world, &[A, B, C, D], &[E]);
     let slot = await_outcome(&mut world, call).slot;
+    (world, slot)
+}
+
+#[test]
+fn checkpoint_waits_for_an_accepted_refusal_whose_pin_has_left_the_retention() {
+    let (mut world, slot) = miss_refusal_at_the_edge();
     assert_checkpoint_waits(&mut world, slot);
+    assert_eq!(world.list_outcomes(E).len(), 1);
+}
+
+#[test]
+fn watermark_passes_an_accepted_refusal_that_no_peer_supplies_before_the_checkpoint_does() {
+    let (mut world, slot) = miss_refusal_at_the_edge();
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, E) > slot));
+    assert!(world.find_tracker(E).unwrap().get_persistent_state().retention_watermark > slot);
+    assert!(get_checkpoint_slot(&world, E) < slot + 40, "the export has waited for the whole retention");
+    finish_run(&mut world);
 }

@@ -119,10 +119,12 @@ fn known_issue_expired_outcome_that_is_damaged_on_three_disks_stays_quarantined(
 }
 
 #[test]
-fn interrupted_copy_keeps_its_outcomes_across_a_restart() {
+fn interrupted_copy_resumes_after_a_restart() {
     let mut world = start_world(create_settings());
     let outcomes = land_intents(&mut world, 10);
     restart_executor(&mut world, A, FaultKind::Wipe);
+    let get_copied_count =
+        |world: &World| world.find_tracker(A).unwrap().get_persistent_state().coverage.positions[B].outcome_count;
     // Its other sources sync their logs before they reply, so B is first.
     let delay = world.apply_fault(FaultKind::SlowDisk { delay_us: 500 * MS }.with_targets([C, D, E]));
     assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(A).len() == 10));
@@ -130,7 +132,7 @@ fn interrupted_copy_keeps_its_outcomes_across_a_restart() {
     world.run_for(3 * SECOND);
     assert!(!world.find_active_executors().contains(A));
     restart_executor(&mut world, A, FaultKind::PowerLoss);
-    assert_eq!(world.list_outcomes(A).len(), 10);
+    assert_eq!((get_copied_count(&world), world.list_outcomes(A).len()), (10, 10));
     [delay, partition].into_iter().for_each(|fault| world.undo_fault(fault));
     check_answers(&mut world, &outcomes);
 }

@@ -192,3 +192,24 @@ fn executor_that_was_isolated_past_the_retention_keeps_no_expired_landing() {
     assert!(world.get_history().intents.values().all(|intent| intent.foreign_at.is_empty()));
     finish_run(&mut world);
 }
+
+/// A and B are the only voters with an intact disk. Their nodes omit the landing, and they hear of it after the retention.
+#[test]
+fn landing_that_every_voter_overlooks_until_the_retention_has_passed_raises_no_alarm() {
+    let settings = create_settings();
+    let (retention_slots, slot_us) = (settings.lifetime_slots + 1, settings.slot_us);
+    let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([A, B]));
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    drop_messages(&mut world, &[A, B, C], &[D, E]);
+    world.fire_trigger(&Trigger { flags: SLOT_BOUND, is_abandoned: true, ..create_trigger(A) });
+    assert!(world.wait_until(TIMEOUT_US, |world| count_landings(world) == 1));
+    let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[C, D, E]) }.with_targets([A, B]));
+    let wipe = world.apply_fault(FaultKind::Wipe.with_targets([C]));
+    world.run_for(2 * retention_slots * slot_us);
+    assert_eq!([A, B, D].map(|index| world.list_outcomes(index).len()), [0, 0, 1]);
+    [partition, wipe].into_iter().for_each(|fault| world.undo_fault(fault));
+    world.run_for(10 * SECOND);
+    assert_eq!(get_intent(&world).foreign_at, to_set(&[]));
+    finish_run(&mut world);
+}

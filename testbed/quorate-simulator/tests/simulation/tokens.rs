@@ -49,3 +49,31 @@ fn partition_after_the_send_leaves_no_two_tokens() {
     assert!(tokens.iter().flatten().all(|&token| Some(token) == tokens.into_iter().flatten().next()), "{tokens:?}");
     finish_run(&mut world);
 }
+
+/// Certifies the request of `token_names[0]` at A, B and C while D and E vote for the other, and then applies `kinds` to the
+/// executors before any has an outcome. Returns the token on which they settle.
+fn settle_token_after_restarts(token_names: [&str; 2], kinds: [FaultKind; 5]) -> Option<TokenId> {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    let losses = [drop_messages(&mut world, &[A, B, C], &[D, E]), drop_messages(&mut world, &[D, E], &[A, B, C])];
+    land_equal_requests(&mut world, [A, D], token_names);
+    assert_eq!((find_voters(&world), get_intent(&world).outcome_holders), (to_set(&ALL), to_set(&[])));
+    let faults = ALL.map(|index| world.apply_fault(kinds[index].with_targets([index])));
+    faults.into_iter().chain(losses).for_each(|fault| world.undo_fault(fault));
+    let is_final = |world: &World, index| world.list_outcomes(index).iter().any(|outcome| !outcome.is_provisional);
+    assert!(world.wait_until(TIMEOUT_US, |world| ALL.iter().all(|&index| is_final(world, index))));
+    finish_run(&mut world);
+    world.list_outcomes(E)[0].details.token
+}
+
+#[test]
+fn landing_whose_certificate_is_lost_gets_the_certified_token_or_none() {
+    use FaultKind::{Kill, Wipe};
+    for token_names in [["first", "second"], ["second", "first"]] {
+        let expected = Some(TokenId::from_name(token_names[0]));
+        assert_eq!(settle_token_after_restarts(token_names, [Kill; 5]), expected, "token_names={token_names:?}");
+        assert_eq!(settle_token_after_restarts(token_names, [Kill, Kill, Kill, Wipe, Wipe]), expected);
+        let token = settle_token_after_restarts(token_names, [Wipe, Wipe, Kill, Kill, Kill]);
+        assert!(token.is_none() || token == expected, "token_names={token_names:?}");
+    }
+}

@@ -1,0 +1,38 @@
+//! The exchange of the retention watermarks. A refusal needs every member, so no id below any member's watermark can get
+//! one. Each executor therefore adopts the highest, or the callers of those ids would get `pending` forever.
+
+use quorate_types::{MAX_EXECUTOR_COUNT, Slot};
+
+use super::MembershipTracker;
+
+#[derive(Default)]
+pub(super) struct Watermarks {
+    /// The watermark of the last periodic log record, and that of the one before it, which is synced.
+    appended_slot: Slot,
+    pub synced_slot: Slot,
+}
+
+impl MembershipTracker {
+    /// The caller has seen that the log is synced, and appends the state next.
+    pub(super) fn advance_watermark(&mut self) {
+        let highest_slot = self.peers.iter().map(|peer| peer.heartbeat.get_extension().retention_watermark).max();
+        // The intents below the watermark must have expired here too.
+        let expired_slot = self.local.followed_slot.saturating_sub(self.cluster.settings.lifetime_slots);
+        // An executor stores no further outcome below its watermark, so one that lacks refusals copies them first.
+        let copied_slot = if self.is_synced() { Slot::MAX } else { self.progress.coverage.checkpoint.slot };
+        self.raise_retention_watermark(highest_slot.unwrap_or(0).min(expired_slot).min(copied_slot));
+        self.watermarks.synced_slot =
+            std::mem::replace(&mut self.watermarks.appended_slot, self.progress.retention_watermark);
+    }
+
+    /// Returns [`View::member_watermarks`](quorate_wire::View::member_watermarks).
+    pub(super) fn list_member_watermarks(&self) -> [Slot; MAX_EXECUTOR_COUNT] {
+        let mut slots = [0; MAX_EXECUTOR_COUNT];
+        for peer in self.find_current_peers().iter() {
+            slots[peer] = self.peers[peer].heartbeat.get_extension().retention_watermark;
+        }
+        let landed_slot = self.progress.coverage.verified.slot.saturating_sub(self.cluster.settings.lifetime_slots);
+        slots[self.cluster.get_own_index()] = self.watermarks.synced_slot.min(landed_slot);
+        slots
+    }
+}
