@@ -16,7 +16,7 @@ use crate::{Driver, Node, RouterInput, ShardBatches, ShardInput};
 const BLOCK_DELAY_MARGIN_US: u64 = 20_000;
 
 /// A shard gets this many landings at a time, so that live input passes between them.
-const LANDING_CHUNK_COUNT: usize = 128;
+const LANDING_CHUNK_COUNT: usize = 256;
 
 /// A transaction with an intent address. Anybody can send one, so it is a landing only if its fee payer is watched.
 #[derive(Clone, Copy, Debug)]
@@ -70,10 +70,14 @@ impl<D: Driver> Node<D> {
         let mut batch = Vec::new();
         while entries.peek().is_some() {
             batch.clear();
-            batch.extend(entries.by_ref().take(PREFETCH_BATCH_COUNT).map(BlockEntry::to_landing));
-            self.driver.prefetch_outcomes(batch.iter().map(|landing| landing.key));
-            for landing in &batch {
-                digest.add_key(landing.key);
+            batch.extend(entries.by_ref().take(LANDING_CHUNK_COUNT).map(BlockEntry::to_landing));
+            batch.iter().for_each(|landing| digest.add_key(landing.key));
+            self.driver.remove_stored_landings(&mut batch);
+            for (index, landing) in batch.iter().enumerate() {
+                if index % PREFETCH_BATCH_COUNT == 0 {
+                    self.driver
+                        .prefetch_outcomes(batch[index..].iter().take(PREFETCH_BATCH_COUNT).map(|next| next.key));
+                }
                 match read_repaired_outcome(&self.driver, landing.key).await {
                     // A shard would wait for a repair, although the block shows what the damaged record was.
                     None if self.has_inherited_damage(landing.key) => {

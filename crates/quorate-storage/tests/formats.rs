@@ -55,7 +55,8 @@ fn headers_match_their_golden_vectors() {
         "5152533307000000fc531f62",
         "ffd77a2f8cf5251d723b093474b9286dc865e0247eb1fc2fae9e8836b69d46780a93aef0dd54aaf7f19469e01eaab75d4919be6f8374\
          675b6f045c071de87a7d6e9c8af8cfc74daeb00af10a774ec8ff01000000000001505c18a30100000700000000000000000000000000\
-         0000000000008000000022001a6463d40646f6d30101010200000000000000019999e0dd0e0f0b7072656c6f616465642d3102c3a900",
+         000000000000800000002300ad753d38267e40af0101010200000000000000019999e0dd0e0f0b7072656c6f616465642d3102c3a900\
+         00",
     ];
     assert_eq!(actual, expected);
 }
@@ -73,7 +74,7 @@ fn files_match_their_golden_checksums() {
         ["identity", "log/000000000001.segment", "outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"];
     let actual =
         names.map(|name| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&fs::read(root.path().join(name)).unwrap())));
-    let expected = ["a2b7f855717ad27f", "fb0262cedce274e9", "82673544c8bb4c99", "abc0dd19acacdd5f"];
+    let expected = ["a2b7f855717ad27f", "fb0262cedce274e9", "7d4f9c95e2dc7957", "abc0dd19acacdd5f"];
     assert_eq!(actual, expected);
 }
 
@@ -148,13 +149,15 @@ fn arbitrary_bytes_with_a_valid_checksum_never_panic() {
             bytes
         };
         let frame = create_bytes(FRAME_HEADER_BYTES, &[0; 8]);
+        let mut record = create_bytes(RECORD_BYTES, &[]);
+        let (content, checksum) = record.split_last_chunk_mut().unwrap();
+        *checksum = (xxhash_rust::xxh3::xxh3_64(content) as u32).to_le_bytes();
         let results = [
             ControlRecord::<4>::decode(&create_bytes(512, b"TEST"), *b"TEST").is_ok(),
             FrameHeader::decode(&frame, 0, 0).is_ok_and(|header| header.decode_payload(&frame).is_err()),
             take_record(&mut &create_bytes(600, &[])[..]).is_some(),
             decode_segment_header(&create_bytes(SEGMENT_HEADER_BYTES, b"QRS3"), 0).is_ok(),
-            VerifiedRecord::decode(&create_bytes(RECORD_BYTES, &[]), 0)
-                .is_ok_and(|record| record.to_outcome(&frame, 0).is_err()),
+            VerifiedRecord::decode(&record, 0).is_ok_and(|record| record.to_outcome(&frame, 0).is_err()),
             RunHeader::decode(&create_bytes(RUN_HEADER_BYTES, b"QRIX")).is_ok(),
             Page::decode(&create_bytes(PAGE_BYTES, &[]), 0).is_ok_and(|page| page.iterate_from(1).last().is_some()),
         ];

@@ -260,7 +260,7 @@ fn record_that_verifies_under_another_sequence_number_is_quarantined() {
     let (path, outcomes) = create_sparse_store(root.path());
     modify_file(&path, |bytes| {
         bytes[SEGMENT_HEADER_BYTES] ^= 1;
-        bytes[BITMAP_END + 2 * RECORD_BYTES] ^= 1;
+        bytes[BITMAP_END + 3 * RECORD_BYTES - 4] ^= 1;
         bytes.pop();
     });
     let (store, damaged) = (open_store(root.path()).unwrap(), [outcomes[2].clone(), outcomes[85].clone()]);

@@ -71,10 +71,7 @@ impl<D: Driver> ShardWorker<D> {
             LogRecord::Outcome(outcome) => Some(outcome),
             _ => None,
         });
-        driver.prefetch_outcomes(outcomes.clone().map(|outcome| outcome.key));
-        for outcome in outcomes {
-            driver.insert_outcome(outcome);
-        }
+        driver.insert_outcomes(outcomes);
         self.unsynced_batches.push_back((driver.append_log(log_records), *log_sequence));
         log_records.clear();
         *log_sequence += 1;

@@ -7,13 +7,12 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use super::bounds::Bounds;
 use super::digest::Digest;
 use super::index_rebuild::IndexRebuild;
 use super::manifest::{SegmentEntry, create_stamp, read_stamp};
 use super::memory::wait_until_unshared;
 use super::output::Pace;
-use super::page::MAX_OFFSET_BITS;
+use super::page::{MAX_OFFSET_BITS, compute_index_hash};
 use super::parity::Parity;
 use super::retention::{RetentionResult, apply_retention};
 use super::run::Run;
@@ -102,14 +101,13 @@ impl Shared {
             return Ok(false);
         }
         let table = self.find_table(segment_number).expect("a table is released only after it is indexed");
-        let (mut collector, mut bounds) = (EntryCollector::default(), Bounds::default());
+        let (mut collector, bounds) = (EntryCollector::default(), table.compute_bounds());
         let (mut digest, mut parity) = (Digest::default(), Parity::default());
         for index in 0..self.layout.segment_capacity {
-            let outcome = table.get_outcome(index as usize);
-            collector.add_outcome(index, &outcome);
-            bounds.add_outcome(&outcome);
+            let hash = compute_index_hash(table.get_key(index as usize));
+            collector.add_hash(index, hash);
             let sequence = segment_number * self.layout.segment_capacity + index;
-            let record_digest = Digest::from_key(sequence, outcome.key);
+            let record_digest = Digest::from_hash(sequence, hash);
             digest += record_digest;
             parity.add_record(sequence, record_digest);
         }

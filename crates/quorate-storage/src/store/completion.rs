@@ -77,7 +77,7 @@ impl Shared {
         let complete_outcome = |&(index, replica): &(usize, &Outcome)| {
             let mut outcome = table.get_outcome(index);
             outcome.merge(replica).then(|| {
-                table.replace_outcome(index, &outcome);
+                table.lock_writer().replace_outcome(index, &outcome);
                 (number * self.layout.segment_capacity + index as u64, outcome)
             })
         };

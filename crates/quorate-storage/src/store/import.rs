@@ -7,7 +7,7 @@ use quorate_types::{IntentKey, Outcome};
 
 use super::page::compute_index_hash;
 use super::segment::SegmentReader;
-use super::shared::Shared;
+use super::shared::{PREFETCH_COUNT, Shared};
 use super::{Probe, RETAINED_TABLE_COUNT};
 use crate::error::Result;
 
@@ -48,18 +48,19 @@ impl<'a> Importer<'a> {
                 self.shared.check_failure()?;
                 std::thread::sleep(POLL_INTERVAL);
             }
-            for outcome in chunk {
-                added_count += usize::from(self.import_outcome(outcome)?);
-            }
+            added_count += self.import_chunk(chunk)?;
         }
         Ok(added_count)
     }
 
     pub fn list_unknown_keys(&mut self, keys: Vec<IntentKey>) -> Result<Vec<IntentKey>> {
         let mut unknown_keys = Vec::new();
-        for key in keys {
-            if matches!(self.look_up_key(key)?, KeyState::Unknown) {
-                unknown_keys.push(key);
+        for batch in keys.chunks(PREFETCH_COUNT) {
+            self.shared.prefetch_keys(batch.iter().copied());
+            for &key in batch {
+                if matches!(self.look_up_key(key)?, KeyState::Unknown) {
+                    unknown_keys.push(key);
+                }
             }
         }
         Ok(unknown_keys)
@@ -77,22 +78,26 @@ impl<'a> Importer<'a> {
         }
     }
 
-    fn import_outcome(&mut self, outcome: &Outcome) -> Result<bool> {
+    fn import_chunk(&mut self, outcomes: &[Outcome]) -> Result<usize> {
         loop {
             let (searched_segment_number, _) = self.shared.layout.split_sequence(self.shared.get_count());
-            let state = self.look_up_key(outcome.key)?;
-            if let KeyState::Known(known) = &state
-                && !known.agrees_with(outcome)
-            {
-                tracing::error!(?known, imported = ?outcome, "an imported outcome contradicts the stored one");
-            }
-            if !matches!(state, KeyState::Unknown) {
-                return Ok(false);
+            let mut unknown = Vec::with_capacity(outcomes.len());
+            for batch in outcomes.chunks(PREFETCH_COUNT) {
+                self.shared.prefetch_keys(batch.iter().map(|outcome| outcome.key));
+                for outcome in batch {
+                    match self.look_up_key(outcome.key)? {
+                        KeyState::Unknown => unknown.push(outcome),
+                        KeyState::Known(known) if !known.agrees_with(outcome) => {
+                            tracing::error!(?known, imported = ?outcome, "an imported outcome contradicts the stored one");
+                        }
+                        KeyState::Known(_) | KeyState::Damaged => {}
+                    }
+                }
             }
             let spare_table = &mut self.shared.spare_table.lock();
-            // The insert searches the tables, which must hold everything that was added since the look-up began.
+            // The insert searches the tables, which must hold everything that was added since the look-ups began.
             if self.shared.tables.load()[0].segment_number <= searched_segment_number {
-                return self.shared.insert_locked(spare_table, outcome).map(|(_, is_new)| is_new);
+                return self.shared.insert_locked(spare_table, unknown.into_iter());
             }
         }
     }

@@ -1,6 +1,6 @@
 //! A second copy of the newest outcomes' key hashes, which identifies a damaged record that no index run covers yet.
 //!
-//! The file is a ring of two segments' entries: the index hash (8 bytes) and a CRC-32 that starts from the sequence
+//! The file is a ring of two segments' entries: the index hash (5 bytes) and a checksum (3) that is seeded with the sequence
 //! number. An entry is synced after its record and before the control file counts that, so a counted record has a current
 //! entry also after a power loss.
 
@@ -8,14 +8,20 @@ use std::collections::{BTreeSet, HashMap};
 
 use quorate_types::IntentKey;
 
-use super::page::compute_index_hash;
+use super::page::{HASH_BITS, compute_index_hash};
+use super::record::compute_short_checksum;
 use super::segment::Layout;
-use crate::control::{verify_checksum, write_checksum};
 use crate::error::Result;
 use crate::file::StorageFile;
 
 const FILE_NAME: &str = "key-hashes";
-const ENTRY_BYTES: usize = 12;
+const ENTRY_BYTES: usize = 8;
+
+/// The checksum is never zero, so a sector of zeros has no valid entry.
+fn encode_entry(sequence: u64, hash: u64) -> [u8; ENTRY_BYTES] {
+    let checksum = (compute_short_checksum(&hash.to_le_bytes(), sequence) >> (HASH_BITS - 32)).max(1);
+    (u64::from(checksum) << HASH_BITS | hash).to_le_bytes()
+}
 
 pub(super) struct KeyHashFile {
     file: StorageFile,
@@ -30,13 +36,9 @@ impl KeyHashFile {
 
     /// Writes and syncs the hashes of `keys`, whose records are consecutive in one segment from `first_sequence` on.
     pub fn write_hashes(&self, first_sequence: u64, keys: impl Iterator<Item = IntentKey>) -> Result<()> {
-        let mut bytes = Vec::new();
-        for (sequence, key) in (first_sequence..).zip(keys) {
-            let mut entry = [0; ENTRY_BYTES];
-            entry[..8].copy_from_slice(&compute_index_hash(key).to_le_bytes());
-            write_checksum(&mut entry, sequence);
-            bytes.extend(entry);
-        }
+        let entries =
+            (first_sequence..).zip(keys).map(|(sequence, key)| encode_entry(sequence, compute_index_hash(key)));
+        let bytes = Vec::from_iter(entries).into_flattened();
         self.file.write_paced_at(&bytes, self.get_offset(first_sequence))?;
         self.file.sync()
     }
@@ -49,7 +51,8 @@ impl KeyHashFile {
     fn find_hash(&self, sequence: u64) -> Option<u64> {
         let mut entry = [0; ENTRY_BYTES];
         self.file.read_at(&mut entry, self.get_offset(sequence)).ok()?;
-        Some(u64::from_le_bytes(verify_checksum(&entry, sequence).ok()?.try_into().ok()?))
+        let hash = u64::from_le_bytes(entry) & ((1 << HASH_BITS) - 1);
+        (entry == encode_entry(sequence, hash)).then_some(hash)
     }
 
     fn get_offset(&self, sequence: u64) -> u64 {

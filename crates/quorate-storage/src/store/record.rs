@@ -2,8 +2,9 @@
 //!
 //! A record is, little-endian: key (16 bytes), signature (64), slot (6), time (6), refusal reason (1; zero if submitted),
 //! flags (1), voters (1), fee payer (4), fee (5), one plus the Solana slot's lead over the slot (4), the execution error
-//! (6), the request data's offset in the file (4), length (2) and CRC-32 (4), and a CRC-32 that starts from the sequence
-//! number. Zero stands for an empty field. A fee or a lead that does not fit is stored as empty.
+//! (6), the request data's offset in the file (4), length (2) and checksum (4), and a checksum XOR the low half of the sequence
+//! number. Both are the low half of an XXH3, which at these lengths is several times as fast as a CRC-32.
+//! Zero stands for an empty field. A fee or a lead that does not fit is stored as empty.
 //!
 //! The request data is the Postcard encoding of the pinned slot, the action hash, the token, the metadata, the charge and the
 //! vote.
@@ -16,14 +17,17 @@ use quorate_types::{
     Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails, OutcomeStatus,
     RefusalReason, Signature,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::control::{verify_checksum, write_checksum};
 use crate::error::DecodeError;
 
 /// It divides the size of a sector, so the overwrite of an aligned record is atomic.
 pub const RECORD_BYTES: usize = 128;
 /// The part of a record that does not depend on its position.
 pub(super) const FIELD_BYTES: usize = 114;
+/// The metadata has at most 768 bytes, and the rest holds the amounts of a charge.
+pub(super) const MAX_REQUEST_DATA_BYTES: usize = u16::MAX as usize;
+const CHECKED_BYTES: usize = RECORD_BYTES - size_of::<u32>();
 const SLOT_BYTES: usize = 6;
 const TIME_BYTES: usize = 6;
 /// Holds 1,099 SOL.
@@ -58,11 +62,16 @@ pub(super) fn encode_fields(outcome: &Outcome) -> Fields {
     fields
 }
 
-/// Appends the request data of `outcome` to `output`.
-pub(super) fn encode_request_data(outcome: &Outcome, output: &mut Vec<u8>) {
+/// Writes the request data of `outcome` to the start of `output`, and returns its length.
+pub(super) fn encode_request_data(outcome: &Outcome, output: &mut [u8]) -> usize {
     let OutcomeDetails { token, metadata, charge, vote, .. } = &outcome.details;
     let value = (outcome.pinned_slot, outcome.action_hash, token, metadata, charge, vote);
-    postcard::to_io(&value, output).expect("a vector takes any value");
+    postcard::to_slice(&value, output).expect("the request data of an outcome is under 64 KiB").len()
+}
+
+#[inline]
+pub(super) fn compute_short_checksum(content: &[u8], seed: u64) -> u32 {
+    xxh3_64_with_seed(content, seed) as u32
 }
 
 pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Outcome, DecodeError> {
@@ -106,19 +115,31 @@ pub struct RecordEncoder {
     pub records: Vec<u8>,
     pub request_data: Vec<u8>,
     pub data_offset: u64,
+    pub buffer: Vec<u8>,
 }
 
 impl RecordEncoder {
     pub fn add_outcome(&mut self, sequence: u64, outcome: &Outcome) {
-        let start = self.request_data.len();
-        encode_request_data(outcome, &mut self.request_data);
-        self.add_record(sequence, &encode_fields(outcome), start);
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(MAX_REQUEST_DATA_BYTES, 0);
+        let length = encode_request_data(outcome, &mut buffer);
+        self.add_encoded_outcome(sequence, &encode_fields(outcome), &buffer[..length]);
+        self.buffer = buffer;
     }
 
+    #[inline]
     pub(super) fn add_encoded_outcome(&mut self, sequence: u64, fields: &Fields, request_data: &[u8]) {
-        let start = self.request_data.len();
+        let mut record = [0; RECORD_BYTES];
+        let (content, checksum) = record.split_at_mut(CHECKED_BYTES);
+        let mut output = &mut *content;
+        output.put_slice(fields);
+        let offset = self.data_offset + self.request_data.len() as u64;
+        output.put_u32_le(offset.try_into().expect("a segment is under 4 GiB"));
+        output.put_u16_le(request_data.len() as u16);
+        output.put_u32_le(compute_short_checksum(request_data, 0));
+        checksum.copy_from_slice(&(compute_short_checksum(content, 0) ^ sequence as u32).to_le_bytes());
+        self.records.extend_from_slice(&record);
         self.request_data.extend_from_slice(request_data);
-        self.add_record(sequence, fields, start);
     }
 
     /// Discards what has been written, and continues after its request data.
@@ -127,17 +148,12 @@ impl RecordEncoder {
         self.records.clear();
         self.request_data.clear();
     }
+}
 
-    fn add_record(&mut self, sequence: u64, fields: &Fields, data_start: usize) {
-        let (mut record, request_data) = ([0; RECORD_BYTES], &self.request_data[data_start..]);
-        let mut output = &mut record[..];
-        output.put_slice(fields);
-        output.put_u32_le((self.data_offset + data_start as u64).try_into().expect("a segment is under 4 GiB"));
-        output.put_u16_le(request_data.len().try_into().expect("the request data of an outcome is under 64 KiB"));
-        output.put_u32_le(crc32fast::hash(request_data));
-        write_checksum(&mut record, sequence);
-        self.records.extend_from_slice(&record);
-    }
+/// Returns the low half of the sequence numbers under which `record` verifies.
+pub(super) fn compute_sequence_bits(record: &[u8; RECORD_BYTES]) -> u32 {
+    let (content, mut checksum) = record.split_at(CHECKED_BYTES);
+    checksum.get_u32_le() ^ compute_short_checksum(content, 0)
 }
 
 /// A record whose checksum holds.
@@ -151,8 +167,9 @@ pub struct VerifiedRecord<'a> {
 
 impl<'a> VerifiedRecord<'a> {
     pub fn decode(record: &'a [u8], sequence: u64) -> Result<Self, DecodeError> {
-        let content = verify_checksum(record.get(..RECORD_BYTES).ok_or(DecodeError::Truncated)?, sequence)?;
-        let (fields, mut input) = content.split_first_chunk().expect("a record starts with the fields");
+        let record = record.first_chunk().ok_or(DecodeError::Truncated)?;
+        DecodeError::check_equal("checksum", u64::from(sequence as u32), compute_sequence_bits(record).into())?;
+        let (fields, mut input) = record.split_first_chunk().expect("a record starts with the fields");
         let (offset, length) = (input.get_u32_le() as usize, usize::from(input.get_u16_le()));
         Ok(Self { fields, data_range: offset..offset + length, data_checksum: input.get_u32_le() })
     }
@@ -161,7 +178,7 @@ impl<'a> VerifiedRecord<'a> {
     pub fn to_outcome(&self, bytes: &[u8], offset: usize) -> Result<Outcome, DecodeError> {
         let start = self.data_range.start.checked_sub(offset).ok_or(DecodeError::Truncated)?;
         let request_data = bytes.get(start..start + self.data_range.len()).ok_or(DecodeError::Truncated)?;
-        let checksum = crc32fast::hash(request_data);
+        let checksum = compute_short_checksum(request_data, 0);
         DecodeError::check_equal("request data checksum", self.data_checksum.into(), checksum.into())?;
         decode_outcome(self.fields, request_data)
     }

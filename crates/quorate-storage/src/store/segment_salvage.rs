@@ -1,6 +1,6 @@
 //! Reads a sparse segment whose header or bitmap is damaged, from its records alone.
 //!
-//! A record's CRC-32 starts from its sequence number, and so reveals it. A flipped bit in a record's first bytes reveals
+//! A record's checksum includes its sequence number, and so reveals it. A flipped bit in the checksum reveals
 //! another number, so the index must confirm the key's hash.
 
 use std::collections::{BTreeSet, HashMap};
@@ -8,9 +8,8 @@ use std::collections::{BTreeSet, HashMap};
 use quorate_types::Outcome;
 
 use super::page::compute_index_hash;
-use super::record::{RECORD_BYTES, VerifiedRecord};
+use super::record::{RECORD_BYTES, VerifiedRecord, compute_sequence_bits};
 use super::segment::{Layout, Record, SEGMENT_HEADER_BYTES, decode_segment_header};
-use crate::control::compute_checksum;
 use crate::error::Result;
 
 /// Returns the key hash of each of the sequence numbers, as far as it is known.
@@ -69,15 +68,11 @@ pub(super) fn salvage_sparse_segment(
 
 /// Returns the sequence number and the record of each part of `body` that verifies under one of `sequences`.
 fn verify_records<'a>(body: &'a [u8], sequences: &BTreeSet<u64>) -> Vec<Option<(u64, VerifiedRecord<'a>)>> {
-    // A CRC is affine, so a start value changes the checksums of all contents of one length in the same bits.
-    let zeros = [0; RECORD_BYTES - 4];
-    let base_checksum = compute_checksum(&zeros, 0);
-    let sequences_by_difference: HashMap<u32, u64> =
-        sequences.iter().map(|&sequence| (compute_checksum(&zeros, sequence) ^ base_checksum, sequence)).collect();
-    let decode = |record: &'a [u8]| {
-        let (content, checksum) = record.split_last_chunk()?;
-        let sequence = *sequences_by_difference.get(&(u32::from_le_bytes(*checksum) ^ compute_checksum(content, 0)))?;
+    // No segment crosses a multiple of 2^32.
+    let high_bits = sequences.first().map_or(0, |first| first >> 32 << 32);
+    let decode = |record: &'a [u8; RECORD_BYTES]| {
+        let sequence = *sequences.get(&(high_bits | u64::from(compute_sequence_bits(record))))?;
         Some((sequence, VerifiedRecord::decode(record, sequence).ok()?))
     };
-    body.chunks_exact(RECORD_BYTES).take(sequences.len()).map(decode).collect()
+    body.as_chunks().0.iter().take(sequences.len()).map(decode).collect()
 }

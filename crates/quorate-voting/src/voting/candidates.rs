@@ -1,7 +1,9 @@
 //! The requests for one intent, and this executor's builds of them.
 
 use quorate_rules::{RefusedRequest, Tally, Version};
-use quorate_types::{BuildError, BuiltTransaction, LastVote, MAX_EXECUTOR_COUNT, RefusalReason, Request, RequestHash, TokenId};
+use quorate_types::{
+    BuildError, BuiltTransaction, LastVote, MAX_EXECUTOR_COUNT, RefusalReason, Request, RequestHash, TokenId,
+};
 use quorate_wire::{Claim, RequestSummary, RequestTag, VoteCheck};
 use smallvec::SmallVec;
 

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use quorate_types::{IntentKey, Outcome, OutcomeFilter, Slot};
 
+use crate::Landing;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "a look-up must not allocate")]
 pub enum Lookup {
@@ -35,10 +37,13 @@ pub trait Store {
     /// Returns false if the store certainly has no outcome of `key`. It starts no read.
     fn may_have_outcome(&self, key: IntentKey) -> bool;
 
-    /// Announces look-ups or inserts of `keys`, so that their cache misses overlap.
+    /// Announces look-ups of `keys`, so that their cache misses overlap.
     fn prefetch_outcomes(&self, _keys: impl Iterator<Item = IntentKey>) {}
 
-    fn insert_outcome(&self, outcome: &Outcome);
+    fn insert_outcomes<'a>(&self, outcomes: impl Iterator<Item = &'a Outcome>);
+
+    /// Removes elements of `landings` whose outcomes the store has in memory, with the same signatures. It may leave any.
+    fn remove_stored_landings(&self, _landings: &mut Vec<Landing>) {}
 
     fn get_store_status(&self) -> StoreStatus;
 
