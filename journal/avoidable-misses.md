@@ -173,3 +173,8 @@ A review found two costs that remain:
   1.22 to 1.59 without a miss. That cause was not isolated. The ingress could forward the age instead.
 - An acknowledged backup also triggers the backups after a stall, outside the retry budget. A stuttering executor raised a bot's copies
   from 2.34 to 2.55.
+
+## A link of 165 kbit/s (sweep seed 808647)
+
+Two of 979 triggers missed. **Wrong guess:** a larger heartbeat. The heartbeats of any version exceed that link. Its full queue dropped nearly all of them while other packets passed, so the peers
+were not silent, and the round trip kept its last value of 139 ms while the echo grew 600 ms old. The ingress was slow only in the moments when three peers suspected it at once. The age of the echo now counts as outbound delay.

@@ -40,3 +40,32 @@ In the simulator, with 400 ms slots, a start takes under 0.5 s with every peer, 
 - Three competing records, and the override with arbitrary set changes, exceed the memory. Their bounds are lower.
 - The model lands an id after a final stop if a join ignores the stop (`join_ignores_stop`): the removed executors never stored it. The design had that rule only for starts.
 - Independent random faults are too short for a removal or a two-peer start, so one seed in seven now draws long phases.
+
+## A cold start of three that never ended
+
+CI killed five executors on Solana, restarted three, and waited 120 s in vain. The suspect was the guard on block timestamps. That was wrong: records never
+passed that guard, and the clocks' offsets were under 1 ms. The three were not all members.
+
+1. An earlier test left the members {0, 1, 2}. `status` said `serving`.
+2. The next one stopped the cluster and restarted executor 1. The stop was final, but its command counted as waiting for 3 s more, and from its first call. So executor 1 was overdue
+   at once. The policy added executor 3, and removed executor 1 if that join won the race with the restart.
+3. The cold start of all five restarted the 10 s of probation, and the next test killed them within that time. Executors 0, 1 and 2 then had two synced disks, and rightly waited.
+
+A final stop now waits for nobody, a member's wait counts from when it began to lack the stop, and a non-member is the problem `not_member`, for whose end the test already waited.
+
+**Probation.** Any suspicion restarted it, so a jittery host kept three members for minutes. Now only a fault of 2 s does, which is what removes a member. Its maximum fell from
+10 minutes to 1. An executor that stalls for good then delays the refusals by 3 s in each minute, which costs less than a cold start that needs three particular machines.
+
+## Denials beside a clone
+
+A quorum without the ledger answered "unknown" for an id that a clone's side had landed. The fence stops votes by their pin, but a read has none. A denial now uses the slot that the ledger should have reached
+by the monotonic clock. Alternatives: the replies of all five, which ends denials with one executor down; or a record per read. The cost is `pending` for unknown ids while an executor and the ledger are both down.
+
+## A partial resume
+
+A resume at one executor revoked the stop for every later start, so a lost disk left a stopped majority with two members (seed 8201730), and the checker had been taught to excuse it. A revocation now lists
+the executors that have resumed, and binds only those until they are a majority. The excuse is gone.
+
+## The two-peer wait
+
+It was one slot too long: a voter that lacks the record has followed at most the slot *before* it. The simulator's cold start is under 7 s again, and `early-expiry` shows that no further slot can go.

@@ -77,8 +77,9 @@ def test_refusal_and_restart_go_on_after_a_record_while_an_executor_is_down(clus
         ]
 
 
+@pytest.mark.tower
 def test_three_executors_start_from_each_other_and_keep_their_answers(cluster: Cluster) -> None:
-    """The Tower validator starts with its block times about 60 s ahead, so three executors alone send nothing there."""
+    """The Tower validator starts with its block times about 60 s ahead of the executors' clocks."""
     with kill_executors(cluster, [3, 4]):
         refused_id, landed_id = refuse_intent(cluster), land_transfer(cluster)
         restart_executors(cluster, [0, 1, 2])

@@ -75,6 +75,7 @@ impl Settings {
             regions: indexes().map(|index| topology.get_region_index(index)).collect(),
             peer_delays_us: indexes().map(list_delays_us).collect(),
             ledger_delays_us: indexes().map(|index| to_us(topology.get_ledger_delay_ms(index))).collect(),
+            slot_us: self.slot_ms * 1000,
             lifetime_slots: self.lifetime_slots,
             fence_slots: MIN_FENCE_SLOTS.max(MIN_FENCE_MS.div_ceil(self.slot_ms)),
             vote_timeout_us: self.vote_timeout_ms * 1000,

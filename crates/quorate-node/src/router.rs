@@ -333,7 +333,6 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let local = LocalStatus {
             wall_offset_us: driver.measure_wall_offset_us(),
             newest_slot: ledger.newest_slot,
-            newest_time_ms: ledger.newest_time_ms,
             final_slot: driver.get_final_slot(),
             finality_slots: ledger.finality_slots,
             ledger_id: ledger.genesis_hash.map_or(0, |hash| u32::from_le_bytes(hash.as_chunks().0[0])),

@@ -113,7 +113,8 @@ pub fn compute_max_pin_slot(followed_slot: Slot, peer_final_slot: Slot, fence_sl
     followed_slot.max(peer_final_slot) + fence_slots
 }
 
-/// Returns the slot through which a certificate with a process that the record in `record_slot` supersedes can land.
+/// Returns the slot through which a certificate with a process that the record in `record_slot` supersedes can land. One of
+/// its voters lacks the record, and so has followed at most the slot before.
 pub fn compute_superseded_expiry_slot(record_slot: Slot, fence_slots: u64, lifetime_slots: u64) -> Slot {
-    record_slot + fence_slots + lifetime_slots
+    record_slot + fence_slots + lifetime_slots - 1
 }

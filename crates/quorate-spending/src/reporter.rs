@@ -104,9 +104,10 @@ impl SpendingReporter {
         self.peer_rounds[peer] = report.rounds[peer];
         accounts.raise_min_period(report.min_period_start_s);
         let mut records = Vec::new();
+        // Each page has another account, so the end of one's check leaves the others recent.
+        let is_recent = report.rounds[accounts.own_index] == self.nonce.wrapping_add(accounts.round);
         for page in &report.pages {
             self.is_urgent |= !page.is_checked;
-            let is_recent = report.rounds[accounts.own_index] == self.nonce.wrapping_add(accounts.round);
             records.extend(accounts.apply_page(peer, report, page, is_recent));
         }
         records

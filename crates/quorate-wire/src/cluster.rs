@@ -17,6 +17,7 @@ pub struct ClusterSettings {
     pub peer_delays_us: Vec<Vec<u64>>,
     /// The one-way delay from each executor to the ledger.
     pub ledger_delays_us: Vec<u64>,
+    pub slot_us: u64,
     pub lifetime_slots: u64,
     /// An executor votes on no pin that is further ahead of the epoch records that it can know.
     pub fence_slots: u64,

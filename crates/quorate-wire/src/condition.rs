@@ -53,6 +53,7 @@ define_conditions! {
     BuildsDiffer, None, "builds_differ", "Its bytes differ from a peer's, and no quorum shows which are right.";
     NotLanding, None, "not_landing", "The last transactions that it sent expired without landing.";
     UnfundedRecordPayer, None, "unfunded_record_payer", "The record payer cannot pay a fee, so refusals and starts wait while an executor is down.";
+    NotMember, None, "not_member", "It is not a synced member yet, so it can lack refusals, and a start of only three executors cannot count its disk.";
     BlocksBehind, None, "blocks_behind", "The scanned blocks are over 25 behind the final one, or 150 behind the newest, so answers are late.";
     LedgerErrors, None, "ledger_errors", "A subscription to the ledger is down, or more than 2% of the requests to it fail.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";

@@ -15,8 +15,8 @@ pub struct StopHistory {
     ids: [Option<StopId>; MAX_EXECUTOR_COUNT],
     /// The executors that have since run without it.
     lifted: ExecutorSet,
-    /// The stops that were known at a resume, oldest first.
-    revoked_ids: [Option<StopId>; MAX_REVOKED_COUNT],
+    /// The stops that were known at a resume, oldest first, each with the executors that are known to have resumed.
+    revocations: [Option<(StopId, ExecutorSet)>; MAX_REVOKED_COUNT],
 }
 
 impl StopHistory {
@@ -39,21 +39,33 @@ impl StopHistory {
     }
 
     pub fn is_revoked(&self, id: StopId) -> bool {
-        self.revoked_ids.contains(&Some(id))
+        !self.find_resumed_executors(id).is_empty()
     }
 
-    pub fn revoke_known_stops(&mut self) {
-        self.ids.into_iter().flatten().for_each(|id| self.revoke_stop(id));
+    /// Returns the executors that have resumed since the stop `id`, or none unless a resume has revoked it.
+    pub fn find_resumed_executors(&self, id: StopId) -> ExecutorSet {
+        let revocation = self.revocations.iter().flatten().find(|revocation| revocation.0 == id);
+        let lifting = self.lifted.filter(|executor| self.has_lifted(executor, id));
+        revocation.map_or(ExecutorSet::EMPTY, |&(_, resumed)| resumed | lifting)
+    }
+
+    /// Records a resume of `executor`.
+    pub fn revoke_known_stops(&mut self, executor: ExecutorIndex) {
+        self.ids.into_iter().flatten().for_each(|id| self.revoke_stop(id, ExecutorSet::from_index(executor)));
     }
 
     pub fn merge_revocations(&mut self, other: &Self) {
-        other.revoked_ids.into_iter().flatten().for_each(|id| self.revoke_stop(id));
+        for (id, _) in other.revocations.into_iter().flatten() {
+            self.revoke_stop(id, other.find_resumed_executors(id));
+        }
     }
 
-    fn revoke_stop(&mut self, id: StopId) {
-        if !self.is_revoked(id) {
-            self.revoked_ids.rotate_left(1);
-            self.revoked_ids[MAX_REVOKED_COUNT - 1] = Some(id);
+    fn revoke_stop(&mut self, id: StopId, resumed: ExecutorSet) {
+        if let Some((_, known)) = self.revocations.iter_mut().flatten().find(|revocation| revocation.0 == id) {
+            *known |= resumed;
+        } else {
+            self.revocations.rotate_left(1);
+            self.revocations[MAX_REVOKED_COUNT - 1] = Some((id, resumed));
         }
     }
 }

@@ -68,6 +68,9 @@ pub struct View {
     pub synced_members: ExecutorSet,
     /// The blocks are so far behind the state feed that this executor may not vote on a current pin.
     pub is_fenced: bool,
+    /// The monotonic time from which this executor calls no intent unknown, because it may have missed an epoch whose
+    /// executors have landed it.
+    pub fence_end_us: u64,
     /// The peers that are heard, have a complete disk, and have not recently waited seconds for a sync.
     pub working_disks: ExecutorSet,
     /// The monotonic time from which this executor sends no transaction, because it may have missed a majority's stop.

@@ -149,9 +149,9 @@ fn check_deadline(history: &History, _: IntentKey, intent: &IntentHistory) -> Re
         });
         let deadline_ms = calls.map(|call| call.request.deadline_ms).max().ok_or(format!("no trigger for {send:?}"))?;
         let lateness_us = (EPOCH_US + send.time_us).saturating_sub(deadline_ms * MS);
-        // Cluster time is a median, so it is right only while most clocks of every quorum are.
         // A slewed executor notices the slew only with the next heartbeats, which a fault can hold back.
-        if lateness_us > CLOCK_ERROR_US + history.slewed_us[send.executor] && history.skewed.len() <= 1 {
+        if lateness_us > CLOCK_ERROR_US + history.slewed_us[send.executor] && history.skewed.len() < history.quorum_size
+        {
             return Err(format!("lateness_us={lateness_us} for {send:?}"));
         }
     }
@@ -254,23 +254,18 @@ fn check_silent_minority(history: &History, _: IntentKey, intent: &IntentHistory
 }
 
 /// Returns when each executor confirmed the stop that must hold at `time_us`. A lost disk excuses an executor only from
-/// a stop that has no majority, or that a resume at any executor has revoked.
+/// a stop that has no majority.
 fn find_stop_times_us(history: &History, time_us: u64) -> [Option<u64>; MAX_EXECUTOR_COUNT] {
-    let (mut times_us, mut lost, mut resumed_us) = ([None; MAX_EXECUTOR_COUNT], ExecutorSet::EMPTY, None);
+    let (mut times_us, mut lost) = ([None; MAX_EXECUTOR_COUNT], ExecutorSet::EMPTY);
     for &(event_us, executor, event) in history.stop_events.iter().take_while(|event| event.0 <= time_us) {
         match event {
             StopEvent::Confirmed => _ = times_us[executor].get_or_insert(event_us),
             StopEvent::Final { .. } => {}
-            StopEvent::Resumed => (times_us[executor], resumed_us) = (None, Some(event_us)),
+            StopEvent::Resumed => times_us[executor] = None,
             StopEvent::DiskLost => lost.insert(executor),
         }
-        let has_majority = times_us.iter().flatten().count() >= history.quorum_size;
-        for executor in lost
-            .filter(|executor| !has_majority || times_us[executor].is_some_and(|time_us| Some(time_us) < resumed_us))
-            .iter()
-        {
-            times_us[executor] = None;
-            lost.remove(executor);
+        if times_us.iter().flatten().count() < history.quorum_size {
+            std::mem::take(&mut lost).iter().for_each(|executor| times_us[executor] = None);
         }
     }
     times_us

@@ -2,7 +2,7 @@
 
 use quorate_membership::MembershipTracker;
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome};
-use quorate_wire::NodeState;
+use quorate_wire::{HealthStatus, NodeState};
 use rand::Rng;
 
 use crate::client::{CallId, Clients};
@@ -93,6 +93,10 @@ impl World {
         self.find_process(index).map(Process::get_state)
     }
 
+    pub fn find_health(&self, index: ExecutorIndex) -> Option<HealthStatus> {
+        self.find_process(index).map(Process::get_health)
+    }
+
     /// Returns the executors that have completed recovery.
     pub fn find_active_executors(&self) -> ExecutorSet {
         let all = self.environment.settings.topology.get_all_executors();
@@ -109,6 +113,13 @@ impl World {
     pub fn set_stopped(&mut self, targets: ExecutorSet, is_stopped: bool) {
         for target in targets.iter() {
             self.environment.schedule_event(0, Event::Machine(target, Input::SetStopped(is_stopped)));
+        }
+    }
+
+    /// Repeats the call of the stop command of the time `command_us`, as `quorate stop` does until the stop is final.
+    pub fn repeat_stop(&mut self, targets: ExecutorSet, command_us: u64) {
+        for target in targets.iter() {
+            self.environment.schedule_event(0, Event::Machine(target, Input::RepeatStop(command_us)));
         }
     }
 

@@ -1,4 +1,7 @@
-//! Cluster time: the median of the executors' wall clocks, tracked against the local monotonic clock.
+//! Cluster time, from the executors' wall clocks, tracked against the local monotonic clock.
+//!
+//! Its upper bound is the lowest time that a quorum of clocks has not passed: the median of five, and the highest of three. One
+//! of any quorum is right, so no minority extends a deadline. The ledger's timestamps are not used, because they drift.
 //!
 //! Heartbeats bound each peer's *monotonic* offset, which changes only by drift, and carry its wall clock's offset from
 //! that. A stepped wall clock therefore shows at once, and never disturbs the bounds. A time daemon also slews the
@@ -7,9 +10,13 @@
 //! A paused virtual machine may not count the pause on any clock. The peers' clocks then appear to have jumped, and the
 //! first heartbeat that shows this discards all bounds.
 
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use std::cmp::Reverse;
+
+use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 use quorate_wire::{ClockSample, Cluster};
 use smallvec::SmallVec;
+
+use super::HEARTBEAT_INTERVAL_US;
 
 /// Bounds widen by one microsecond per this many: 50 parts per million of drift.
 const DRIFT_DIVISOR: u64 = 20_000;
@@ -20,66 +27,69 @@ pub const CLOCK_TOLERANCE_US: u64 = 50_000;
 /// A heartbeat that contradicts the bounds by more than this shows a pause of the local clock, and not a slew.
 const PAUSE_TOLERANCE_US: u64 = 10_000;
 
-/// A peer's clock is left out after this much silence, if a quorum of clocks remains.
-pub(super) const CLOCK_EXPIRY_US: u64 = 10_000_000;
+/// A peer's clock is left out once its heartbeat is this much older than those of a quorum. The bounds of a silent peer move
+/// with the local monotonic clock, so they would repeat a slew of that clock.
+const CLOCK_EXPIRY_US: u64 = 100_000;
 
-/// A block whose timestamp is further ahead of cluster time shows that this is behind.
-const MAX_BLOCK_LEAD_US: u64 = 2_000_000;
+/// The earliest and the latest that a clock minus the local monotonic clock can be.
+type Bounds = (i64, i64);
 
 #[derive(Default)]
 pub(super) struct ClusterClock {
     /// The last bounded value of cluster time minus the monotonic clock.
     pub offset_us: Option<i64>,
-    backward_steps: BackwardSteps,
-    /// More than a quorum of clocks has given the last bounds, and a quorum of them agrees with those.
-    has_spare_clock: bool,
+    /// What each executor's wall clock minus its monotonic clock should have been when a quorum of clocks last agreed. While
+    /// none agrees, this undoes later steps and the errors that were outvoted then.
+    agreed_offsets_us: [Option<i64>; MAX_EXECUTOR_COUNT],
 }
 
 impl ClusterClock {
-    /// Returns the earliest and the latest that cluster time minus the monotonic clock can be, if enough clocks agree. It
-    /// prefers the `recent` peers, which were heard within [`CLOCK_EXPIRY_US`].
+    /// Returns the bounds of cluster time, if enough clocks agree. `own_offset_us` is the local wall clock minus the monotonic one.
     pub fn update_bounds_us(
         &mut self,
         cluster: &Cluster,
         clocks: [&PeerClock; MAX_EXECUTOR_COUNT],
-        recent: ExecutorSet,
         own_offset_us: i64,
-    ) -> Option<(i64, i64)> {
+    ) -> Option<Bounds> {
         let (own_index, quorum_size) = (cluster.get_own_index(), cluster.get_quorum_size());
-        let steps_us = self.backward_steps.update_steps(clocks, (own_index, own_offset_us), quorum_size);
-        let find_bounds_us = |contributors: ExecutorSet| {
-            let get_bounds_us = |peer: ExecutorIndex| {
-                Some((peer, clocks[peer].bound_wall_offset_us(2 * cluster.get_delay_us(own_index, peer))?))
-            };
-            let own_bounds_us = (own_index, (own_offset_us, own_offset_us));
-            let bounds_us = contributors.iter().filter_map(get_bounds_us).chain([own_bounds_us]).map(
-                |(index, (low_us, high_us))| {
-                    (low_us.saturating_add(steps_us[index]), high_us.saturating_add(steps_us[index]))
-                },
-            );
-            let (earliest_us, latest_us) = find_cluster_bounds_us(bounds_us.clone(), self.offset_us, quorum_size)?;
-            let agrees = |&(low_us, high_us): &(i64, i64)| {
-                low_us <= latest_us.saturating_add_unsigned(CLOCK_TOLERANCE_US)
-                    && earliest_us <= high_us.saturating_add_unsigned(CLOCK_TOLERANCE_US)
-            };
-            let has_spare_clock =
-                bounds_us.clone().count() > quorum_size && bounds_us.filter(agrees).count() >= quorum_size;
-            Some(((earliest_us, latest_us), has_spare_clock))
-        };
-        let (bounds_us, has_spare_clock) = find_bounds_us(recent).or_else(|| find_bounds_us(cluster.peers)).unzip();
-        self.has_spare_clock = has_spare_clock == Some(true);
-        self.offset_us = bounds_us.map(|(_, latest_us)| latest_us).or(self.offset_us);
-        bounds_us
-    }
+        let mut readings = SmallVec::<[(ExecutorIndex, Bounds, i64); 8]>::new();
+        for peer in cluster.peers.iter() {
+            match clocks[peer].bound_wall_offset_us(2 * cluster.get_delay_us(own_index, peer)) {
+                Some(bounds_us) => readings.push((peer, bounds_us, clocks[peer].wall_offset_us)),
+                None => self.agreed_offsets_us[peer] = None,
+            }
+        }
+        readings.sort_unstable_by_key(|&(peer, ..)| Reverse(clocks[peer].get_arrival_us()));
+        let quorum_arrival_us = clocks[readings.get(quorum_size - 2)?.0].get_arrival_us();
+        readings.retain(|&mut (peer, ..)| clocks[peer].get_arrival_us() + CLOCK_EXPIRY_US >= quorum_arrival_us);
+        readings.push((own_index, (own_offset_us, own_offset_us), own_offset_us));
 
-    /// Returns whether a block with the timestamp `block_time_ms` outweighs the clocks. Two wrong clocks move the median of
-    /// three, which would extend every deadline. More clocks outvote them, and also a ledger whose own time is wrong.
-    pub fn is_behind_ledger(&self, now_us: u64, block_time_ms: u64) -> bool {
-        let is_behind = |offset_us| {
-            now_us.saturating_add_signed(offset_us) + MAX_BLOCK_LEAD_US < block_time_ms.saturating_mul(1000)
+        let find_bounds_us = |bounds_us| find_cluster_bounds_us(bounds_us, self.offset_us, quorum_size);
+        let count_agreeing = |&cluster_us: &Bounds| readings.iter().filter(|each| are_near(each.1, cluster_us)).count();
+        let agreed_us = find_bounds_us(readings.iter().map(|&(_, bounds_us, _)| bounds_us).collect());
+        let bounds_us = if let Some(cluster_us) = agreed_us.filter(|bounds_us| count_agreeing(bounds_us) >= quorum_size)
+        {
+            for &(index, bounds_us, wall_offset_us) in &readings {
+                let error_us =
+                    if are_near(bounds_us, cluster_us) { 0 } else { bounds_us.1.saturating_sub(cluster_us.1) };
+                self.agreed_offsets_us[index] = Some(wall_offset_us.saturating_sub(error_us));
+            }
+            cluster_us
+        } else {
+            let correct_bounds = |&(index, (low_us, high_us), wall_offset_us): &(ExecutorIndex, Bounds, i64)| {
+                let error_us =
+                    self.agreed_offsets_us[index].map_or(0, |agreed_us| wall_offset_us.saturating_sub(agreed_us));
+                (low_us.saturating_sub(error_us), high_us.saturating_sub(error_us))
+            };
+            find_bounds_us(readings.iter().map(correct_bounds).collect()).or(agreed_us)?
         };
-        !self.has_spare_clock && self.offset_us.is_some_and(is_behind)
+        self.offset_us = Some(bounds_us.1);
+        Some(bounds_us)
     }
+}
+
+fn are_near(first_us: Bounds, second_us: Bounds) -> bool {
+    first_us.0.max(second_us.0) <= first_us.1.min(second_us.1).saturating_add_unsigned(CLOCK_TOLERANCE_US)
 }
 
 /// What is known of one peer's clock.
@@ -101,11 +111,17 @@ pub(super) struct PeerClock {
     /// the delay in the first samples after it.
     pub outbound_us: u64,
     pub inbound_us: u64,
+    /// For how long the peer had lacked the next heartbeat when it sent its last. The round trip omits such a loss or delay.
+    pub overdue_us: u64,
 }
 
 impl PeerClock {
     pub fn get_echo(&self) -> Option<(u64, u64)> {
         self.echo
+    }
+
+    fn get_arrival_us(&self) -> u64 {
+        self.echo.map_or(0, |(_, arrival_us)| arrival_us)
     }
 
     /// Returns whether `sample` proves that more time has passed at the peer than on the local monotonic clock.
@@ -134,6 +150,7 @@ impl PeerClock {
             (compute_difference_us(sample.sent_us, now_us), compute_difference_us(echo_arrival_us, echoed_us));
         let Ok(round_trip_us) = u64::try_from(high_us.saturating_sub(low_us)) else { return };
         self.round_trip_us = Some(round_trip_us);
+        self.overdue_us = sample.sent_us.saturating_sub(echo_arrival_us + HEARTBEAT_INTERVAL_US);
         if self.bounds_us.is_none() {
             self.base_round_trip_us =
                 Some(self.base_round_trip_us.unwrap_or(configured_round_trip_us).min(round_trip_us));
@@ -169,72 +186,35 @@ impl PeerClock {
     }
 }
 
-/// Undoes a wall clock's backward step until a quorum of clocks agrees with its result. Two of three reachable clocks
-/// would otherwise move the median, and extend every deadline.
-#[derive(Default)]
-struct BackwardSteps {
-    /// Each executor's wall clock minus its monotonic clock, when it last agreed with a quorum.
-    agreed_offsets_us: [Option<i64>; MAX_EXECUTOR_COUNT],
-}
-
-impl BackwardSteps {
-    /// Returns how far each executor's wall clock has stepped back since it last agreed with a quorum. The entry of
-    /// `own_index` in `peers` is ignored for `own_offset_us`, the local wall clock minus the monotonic one.
-    pub fn update_steps(
-        &mut self,
-        peers: [&PeerClock; MAX_EXECUTOR_COUNT],
-        (own_index, own_offset_us): (ExecutorIndex, i64),
-        quorum_size: usize,
-    ) -> [i64; MAX_EXECUTOR_COUNT] {
-        let mut clocks = peers.map(|peer| peer.estimate_wall_offset_us().map(|time_us| (time_us, peer.wall_offset_us)));
-        clocks[own_index] = Some((own_offset_us, own_offset_us));
-        std::array::from_fn(|index| {
-            let agreed_us = &mut self.agreed_offsets_us[index];
-            let Some((time_us, offset_us)) = clocks[index] else {
-                *agreed_us = None;
-                return 0;
-            };
-            let agreeing = clocks.iter().flatten().filter(|other| other.0.abs_diff(time_us) <= CLOCK_TOLERANCE_US);
-            if agreeing.count() >= quorum_size {
-                *agreed_us = Some(offset_us);
-            }
-            agreed_us.map_or(0, |agreed_us| agreed_us.saturating_sub(offset_us).max(0))
-        })
-    }
-}
-
 fn compute_difference_us(left_us: u64, right_us: u64) -> i64 {
     left_us.wrapping_sub(right_us).cast_signed()
 }
 
-/// Returns the medians of the earliest and of the latest offsets in `bounds_us`, if a quorum contributed and most agree.
-/// `previous_us` breaks a tie.
+/// Returns the median of the earliest offsets in `bounds_us`, and the lowest offset that a quorum's latest ones do not exceed.
+/// Most clocks must agree on an offset between those, and a quorum must not be ahead of it. `previous_us` breaks a tie.
 ///
-/// Clocks agree if one offset between the medians is near the bounds of each. Equal clocks behind links of different
-/// delays have different bounds.
+/// Clocks agree if one offset is near the bounds of each. Equal clocks behind links of different delays have different bounds.
 fn find_cluster_bounds_us(
-    bounds_us: impl Iterator<Item = (i64, i64)>,
+    mut bounds_us: SmallVec<[Bounds; 8]>,
     previous_us: Option<i64>,
     quorum_size: usize,
-) -> Option<(i64, i64)> {
-    let mut bounds_us: SmallVec<[(i64, i64); 8]> = bounds_us.collect();
+) -> Option<Bounds> {
     if bounds_us.len() < quorum_size {
         return None;
     }
+    let latest_us = bounds_us.select_nth_unstable_by_key(quorum_size - 1, |bounds| bounds.1).1.1;
+    let quorum_low_us = bounds_us.select_nth_unstable_by_key(quorum_size - 1, |bounds| bounds.0).1.0;
     if bounds_us.len().is_multiple_of(2) {
         bounds_us.extend(previous_us.map(|offset_us| (offset_us, offset_us)));
     }
     let median_index = bounds_us.len() / 2;
-    let earliest_us = bounds_us.select_nth_unstable_by_key(median_index, |bounds| bounds.0).1.0;
-    let latest_us = bounds_us.select_nth_unstable_by_key(median_index, |bounds| bounds.1).1.1;
+    let earliest_us = bounds_us.select_nth_unstable_by_key(median_index, |bounds| bounds.0).1.0.min(latest_us);
     let has_majority = |offset_us: i64| {
-        let is_near = |&&(low_us, high_us): &&(i64, i64)| {
-            offset_us.abs_diff(offset_us.clamp(low_us, high_us)) <= CLOCK_TOLERANCE_US
-        };
-        2 * bounds_us.iter().filter(is_near).count() > bounds_us.len()
+        2 * bounds_us.iter().filter(|&&bounds| are_near(bounds, (offset_us, offset_us))).count() > bounds_us.len()
     };
+    let min_offset_us = earliest_us.max(quorum_low_us.saturating_sub_unsigned(CLOCK_TOLERANCE_US));
     let candidates_us = bounds_us.iter().map(|bounds| bounds.1.saturating_add_unsigned(CLOCK_TOLERANCE_US));
-    let is_agreed = candidates_us.map(|offset_us| offset_us.clamp(earliest_us, latest_us)).any(has_majority);
+    let is_agreed = candidates_us.map(|offset_us| offset_us.clamp(min_offset_us, latest_us)).any(has_majority);
     is_agreed.then_some((earliest_us, latest_us))
 }
 
@@ -309,18 +289,22 @@ mod tests {
     #[test]
     fn cluster_time_needs_a_quorum_of_clocks_that_mostly_agree() {
         let find_bounds_us =
-            |offsets_us: &[i64]| find_cluster_bounds_us(offsets_us.iter().map(|&us| (us, us)), None, 3);
+            |offsets_us: &[i64]| find_cluster_bounds_us(offsets_us.iter().map(|&us| (us, us)).collect(), None, 3);
         assert_eq!(find_bounds_us(&[-200_000, 10, 20, 30, 200_000]), Some((20, 20)));
         assert_eq!(find_bounds_us(&[10, 20]), None);
         assert_eq!(find_bounds_us(&[-200_000, 0, 200_000]), None);
         assert_eq!(find_bounds_us(&[-60_000, 0, 60_000]), None);
+        assert_eq!(find_bounds_us(&[-200_000, 0, 10]), Some((0, 10)));
+        assert_eq!(find_bounds_us(&[-40_000, -40_000, 0]), Some((-40_000, 0)));
+        assert_eq!(find_bounds_us(&[-200_000, -200_000, 0]), None);
     }
 
     #[test]
     fn equal_clocks_agree_behind_links_of_different_delays() {
-        let find_bounds_us = |bounds_us: [(i64, i64); 3]| find_cluster_bounds_us(bounds_us.into_iter(), None, 3);
-        assert_eq!(find_bounds_us([(0, 0), (-60_000, 60_000), (-120_000, 120_000)]), Some((-60_000, 60_000)));
-        assert_eq!(find_bounds_us([(0, 0), (0, 200_000), (0, 400_000)]), Some((0, 200_000)));
+        let find_bounds_us =
+            |bounds_us: [(i64, i64); 3]| find_cluster_bounds_us(bounds_us.into_iter().collect(), None, 3);
+        assert_eq!(find_bounds_us([(0, 0), (-60_000, 60_000), (-120_000, 120_000)]), Some((-60_000, 120_000)));
+        assert_eq!(find_bounds_us([(0, 0), (0, 200_000), (0, 400_000)]), Some((0, 400_000)));
         assert_eq!(find_bounds_us([(0, 0), (-400_000, -200_000), (200_000, 400_000)]), None);
     }
 }

@@ -67,6 +67,22 @@ impl MembershipTracker {
         self.epochs.max_pin_slot
     }
 
+    /// Returns until when no start can have ended that this executor has missed. That is the time at which the ledger should
+    /// pass the fence, or the fence's duration after the heartbeats that every peer has echoed. A two-peer start takes
+    /// `lifetime_slots` longer, which covers a ledger node's lag.
+    pub(super) fn find_fence_end_us(&self) -> u64 {
+        let ((_, arrival_us), slot_us) = (self.newest_slot, self.cluster.settings.slot_us);
+        let ledger_slot = self.local.newest_slot.map(|slot| slot.max(self.local.final_slot));
+        let remaining_slots = ledger_slot.and_then(|slot| self.epochs.max_pin_slot.checked_sub(slot));
+        let get_echoed_us = |peer: ExecutorIndex| {
+            let peer = &self.peers[peer];
+            peer.heartbeat.clock.echo.filter(|_| peer.has_current_heartbeat).map(|(echoed_us, _)| echoed_us)
+        };
+        let echoed_us = self.cluster.peers.iter().map(get_echoed_us).min().flatten();
+        let ledger_end_us = remaining_slots.map(|count| arrival_us + count * slot_us);
+        ledger_end_us.max(echoed_us.map(|echoed_us| echoed_us + self.get_fence_slots() * slot_us)).unwrap_or(0)
+    }
+
     /// The fence counts from a final block, so it includes the delay of finality that the ledger states.
     pub(super) fn get_fence_slots(&self) -> u64 {
         self.cluster.settings.fence_slots + self.local.finality_slots

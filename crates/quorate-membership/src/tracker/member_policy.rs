@@ -13,10 +13,10 @@ const REMOVAL_TIMEOUT_US: u64 = 2_000_000;
 const HEALTHY_REMOVAL_TIMEOUT_US: u64 = 10_000_000;
 /// A report of a wait counts for this long.
 const WAIT_REPORT_LIFETIME_US: u64 = 750_000;
-/// An executor is added after it has been healthy for this long. Each removal doubles that, up to the maximum.
-const MIN_PROBATION_US: u64 = 10_000_000;
-/// A membership that lasts this long also resets the count of removals.
-const MAX_PROBATION_US: u64 = 600_000_000;
+/// An executor is added after this long without a fault that would remove it. Each removal doubles that, up to the maximum.
+const PROBATION_BACKOFF: Backoff = Backoff::from_us(10_000_000, 60_000_000);
+/// A membership that lasts this long resets the count of removals.
+const STABLE_MEMBERSHIP_US: u64 = 600_000_000;
 
 /// What this executor sees of the others at one moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,7 +33,8 @@ struct Observation {
 #[derive(Clone, Copy, Debug, Default)]
 struct ExecutorHistory {
     unresponsive_since_us: Option<u64>,
-    healthy_since_us: Option<u64>,
+    /// When its probation began, and when it was last healthy.
+    probation_times_us: Option<(u64, u64)>,
     member_since_us: Option<u64>,
     removal_count: u32,
     /// When the longest wait for it began, and when that was last reported.
@@ -66,12 +67,17 @@ impl MemberPolicy {
             let is_member = observation.members.contains(index);
             if let Some(since_us) = history.member_since_us.filter(|_| !is_member) {
                 history.removal_count =
-                    if now_us >= since_us + MAX_PROBATION_US { 1 } else { history.removal_count + 1 };
+                    if now_us >= since_us + STABLE_MEMBERSHIP_US { 1 } else { history.removal_count + 1 };
             }
             let is_responsive = (observation.reachable & observation.synced).contains(index);
             update_start_time(&mut history.member_since_us, now_us, is_member);
             update_start_time(&mut history.unresponsive_since_us, now_us, is_member && !is_responsive);
-            update_start_time(&mut history.healthy_since_us, now_us, !is_member && observation.healthy.contains(index));
+            history
+                .probation_times_us
+                .take_if(|&mut (_, healthy_us)| is_member || now_us >= healthy_us + REMOVAL_TIMEOUT_US);
+            if !is_member && observation.healthy.contains(index) {
+                history.probation_times_us.get_or_insert((now_us, now_us)).1 = now_us;
+            }
             history
                 .wait_times_us
                 .take_if(|&mut (_, reported_us)| !is_member || now_us > reported_us + WAIT_REPORT_LIFETIME_US);
@@ -89,9 +95,8 @@ impl MemberPolicy {
 
     fn has_passed_probation(&self, now_us: u64, index: ExecutorIndex) -> bool {
         let history = &self.histories[index];
-        let probation_us = Backoff::from_us(MIN_PROBATION_US, MAX_PROBATION_US)
-            .compute_delay_us(history.removal_count.saturating_sub(1));
-        history.healthy_since_us.is_some_and(|since_us| now_us >= since_us + probation_us)
+        let probation_us = PROBATION_BACKOFF.compute_delay_us(history.removal_count.saturating_sub(1));
+        history.probation_times_us.is_some_and(|(start_us, _)| now_us >= start_us + probation_us)
     }
 
     fn choose_members(
@@ -200,9 +205,9 @@ mod tests {
     }
 
     #[test]
-    fn probation_doubles_with_each_removal_up_to_ten_minutes() {
+    fn probation_doubles_with_each_removal_up_to_a_minute() {
         let (policy, now_us) = (&mut MemberPolicy::default(), &mut 0);
-        for expected_s in [10, 20, 40, 80, 160, 320, 600, 600] {
+        for expected_s in [10, 20, 40, 60, 60] {
             wait_for_change(policy, now_us, observe(0b11111, 0b01111), 0b10000);
             assert_eq!(wait_for_change(policy, now_us, observe(0b01111, 0b11111), 0), (0b11111, expected_s));
         }

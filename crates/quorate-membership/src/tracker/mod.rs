@@ -98,8 +98,6 @@ pub struct LocalStatus {
     pub wall_offset_us: i64,
     /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
     pub newest_slot: Option<Slot>,
-    /// The timestamp of the newest slot on the state feed, or zero.
-    pub newest_time_ms: u64,
     pub final_slot: Slot,
     /// See [`LedgerStatus::finality_slots`](quorate_wire::LedgerStatus::finality_slots).
     pub finality_slots: u64,
@@ -447,9 +445,8 @@ impl MembershipTracker {
             quorum_reply.map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000)
         };
         let own_offset_us = self.local.wall_offset_us;
-        let recent = self.cluster.peers.filter(|peer| peers[peer].is_heard_within(now_us, clock::CLOCK_EXPIRY_US));
         let bounds_us =
-            self.clock.update_bounds_us(&self.cluster, peers.each_ref().map(|peer| &peer.clock), recent, own_offset_us);
+            self.clock.update_bounds_us(&self.cluster, peers.each_ref().map(|peer| &peer.clock), own_offset_us);
         let earliest_offset_us = bounds_us.map_or(own_offset_us, |(earliest_us, _)| earliest_us);
         let clock_offset_us = self.clock.offset_us.unwrap_or(own_offset_us);
         self.view = View {
@@ -469,7 +466,7 @@ impl MembershipTracker {
             quorum_excess_us: compute_quorum_excess_us(|clock| clock.round_trip_us.unwrap_or(0)),
             sync_time_us: self.sync_peak.update_peak(now_us, self.local.disk_backlog_us) / 1000 * 1000,
             is_quorum_distant: compute_quorum_excess_us(|clock| {
-                clock.outbound_us + clock.inbound_us.min(clock.outbound_us)
+                clock.outbound_us + clock.overdue_us + clock.inbound_us.min(clock.outbound_us)
             }) > settings.suspicion_timeout_us,
             link_excess_us: peers.each_ref().map(|peer| peer.link_excess_us / 1000 * 1000),
             suspect_delays_us: std::array::from_fn(|peer| {
@@ -480,7 +477,7 @@ impl MembershipTracker {
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),
-            is_clock_bounded: bounds_us.is_some() && !self.clock.is_behind_ledger(now_us, self.local.newest_time_ms),
+            is_clock_bounded: bounds_us.is_some(),
             has_cluster_time: self.clock.offset_us.is_some(),
             is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(now_us, reached),
@@ -489,6 +486,7 @@ impl MembershipTracker {
             members: self.get_members(),
             synced_members: self.find_synced_members(),
             is_fenced: self.local.newest_slot > Some(newest_slot + MAX_FEED_LAG_SLOTS),
+            fence_end_us: self.find_fence_end_us(),
             working_disks: (all_peers - self.silent)
                 .filter(|peer| peers[peer].heartbeat.phase.has_data() && now_us >= peers[peer].disk_stalled_until_us),
             lease_end_us: self.send_lease.find_end_us(self.cluster.get_quorum_size()),

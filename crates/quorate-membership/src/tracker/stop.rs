@@ -24,8 +24,10 @@ pub(super) struct Stops {
     id_sequence: LogSequence,
     /// No transaction for which this executor has voted lands after this slot. It is known once it is active and stopped.
     expiry_slot: Option<Slot>,
-    /// When the first and the last call of the present stop command arrived.
-    command_times_us: Option<(u64, u64)>,
+    /// When the last call of the present stop command arrived, unless the stop has been final since.
+    command_us: Option<u64>,
+    /// Since when that command has waited for each member.
+    wait_start_times_us: [Option<u64>; MAX_EXECUTOR_COUNT],
 }
 
 impl Stops {
@@ -85,15 +87,14 @@ impl MembershipTracker {
     /// Reports that an operator has stopped this executor. The calls of one command have one `id`.
     pub fn handle_stop_command(&mut self, now_us: u64, id: Option<StopId>) {
         let is_repeated = id.is_some() && id == self.get_own_stop();
-        let first_us = self.stops.command_times_us.filter(|_| is_repeated).map_or(now_us, |(first_us, _)| first_us);
-        self.stops.command_times_us = Some((first_us, now_us));
+        self.stops.command_us = Some(now_us);
         if !is_repeated {
             self.set_stop_id(id);
         }
     }
 
     pub fn handle_resume_command(&mut self) {
-        self.progress.stops.revoke_known_stops();
+        self.progress.stops.revoke_known_stops(self.cluster.get_own_index());
         self.append_persistent_state();
     }
 
@@ -111,7 +112,7 @@ impl MembershipTracker {
     /// Keeps the id of this executor's stop in step with the driver's flag, and reports the members that a command lacks.
     pub(super) fn advance_stop(&mut self, now_us: u64) {
         if !self.local.is_stopped {
-            (self.stops.expiry_slot, self.stops.command_times_us) = (None, None);
+            (self.stops.expiry_slot, self.stops.command_us, self.stops.wait_start_times_us) = Default::default();
             return self.progress.stops.lift_stop(self.cluster.get_own_index());
         }
         if self.get_own_stop().is_none() {
@@ -121,12 +122,21 @@ impl MembershipTracker {
             let expiry_slot = newest_slot + self.cluster.settings.lifetime_slots;
             self.stops.expiry_slot.get_or_insert(expiry_slot.max(self.local.restored_expiry_slot));
         }
-        let is_waiting = |&(_, last_us): &(u64, u64)| now_us < last_us + COMMAND_LIFETIME_US;
-        if let Some((first_us, _)) = self.stops.command_times_us.filter(is_waiting) {
-            let has_same_stop = |index: ExecutorIndex| self.progress.stops.get_stop(index) == self.get_own_stop();
-            if self.cluster.members.filter(has_same_stop).len() >= self.cluster.get_quorum_size() {
-                let lacking = self.get_members().filter(|member| self.find_stop_expiry_slot(member).is_none());
-                self.member_policy.record_wait(now_us, lacking, now_us - first_us);
+        self.report_awaited_members(now_us);
+    }
+
+    /// Reports for how long each member has lacked the stop of a command that a majority has, until that is final.
+    fn report_awaited_members(&mut self, now_us: u64) {
+        let is_final = self.find_final_stop().is_some();
+        self.stops.command_us.take_if(|command_us| is_final || now_us >= *command_us + COMMAND_LIFETIME_US);
+        let has_same_stop = |index: ExecutorIndex| self.progress.stops.get_stop(index) == self.get_own_stop();
+        let has_majority = self.cluster.members.filter(has_same_stop).len() >= self.cluster.get_quorum_size();
+        let is_waiting = self.stops.command_us.is_some() && has_majority;
+        let lacking = self.get_members().filter(|member| is_waiting && self.find_stop_expiry_slot(member).is_none());
+        for (index, start_us) in self.stops.wait_start_times_us.iter_mut().enumerate() {
+            *start_us = lacking.contains(index).then(|| start_us.unwrap_or(now_us));
+            if let Some(start_us) = *start_us {
+                self.member_policy.record_wait(now_us, ExecutorSet::from_index(index), now_us - start_us);
             }
         }
     }
@@ -174,7 +184,8 @@ impl MembershipTracker {
             }
             return true;
         }
-        let ids = self.list_unrevoked_stops();
+        let mut ids = self.list_unrevoked_stops();
+        ids.extend(self.find_partly_resumed_stop().filter(|_| ids.is_empty() && !self.local.is_stopped));
         let is_decided = is_discovery_over || ids.is_empty() && !is_restored;
         if is_decided {
             self.adopt_stops(&ids);
@@ -201,12 +212,25 @@ impl MembershipTracker {
     }
 
     /// Returns the stops that the sources and the other heard peers have, or that a source knows this executor to have had.
-    fn list_unrevoked_stops(&self) -> Vec<StopId> {
+    fn iter_known_stops(&self) -> impl Iterator<Item = StopId> {
         let own_index = self.cluster.get_own_index();
-        let copied =
-            self.iter_replies(0).flat_map(|(peer, reply)| [peer, own_index].map(|index| reply.stops.get_stop(index)));
+        let copied = self
+            .iter_replies(0)
+            .flat_map(move |(peer, reply)| [peer, own_index].map(|index| reply.stops.get_stop(index)));
         let heard = self.stops.stopped_peers.iter().map(|peer| self.progress.stops.get_stop(peer));
-        copied.chain(heard).flatten().filter(|&id| !self.progress.stops.is_revoked(id)).collect()
+        copied.chain(heard).flatten()
+    }
+
+    fn list_unrevoked_stops(&self) -> Vec<StopId> {
+        self.iter_known_stops().filter(|&id| !self.progress.stops.is_revoked(id)).collect()
+    }
+
+    /// Returns a revoked stop that a majority with this executor may still have, because the resume has reached only others.
+    fn find_partly_resumed_stop(&self) -> Option<StopId> {
+        self.iter_known_stops().find(|&id| {
+            let resumed = self.progress.stops.find_resumed_executors(id);
+            !resumed.contains(self.cluster.get_own_index()) && resumed.len() < self.cluster.get_quorum_size()
+        })
     }
 
     /// Any of `ids` may be the final stop, and a resume that is unknown here may have revoked the others. Several therefore

@@ -12,6 +12,7 @@ pub fn create_cluster(executor_count: usize) -> Cluster {
         regions: (0..executor_count).collect(),
         peer_delays_us: vec![vec![40_000; executor_count]; executor_count],
         ledger_delays_us: vec![1_000; executor_count],
+        slot_us: 400_000,
         lifetime_slots: 8,
         fence_slots: 8,
         vote_timeout_us: 15_000,

@@ -121,7 +121,10 @@ impl<W> Intent<W> {
 
     /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
     fn advance_unknown(&mut self, context: &mut Context, answers: &mut Vec<(W, Reply)>) {
-        self.send_no_record(context);
+        let may_deny = context.now_us < context.shared.view.fence_end_us;
+        if may_deny {
+            self.send_no_record(context);
+        }
         self.reject_requests(|_| true, answers);
         let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
         if let Some(denying_peers) = self.clients.iter().map(|client| client.denying_peers).reduce(BitAnd::bitand) {
@@ -138,7 +141,7 @@ impl<W> Intent<W> {
             context.header.kind.get_bound_slot().is_some_and(|slot| slot < context.shared.client_watermark);
         let answer = if is_too_old { Answer::OutsideRetention } else { Answer::Unknown };
         for index in (0..self.clients.len()).rev() {
-            if is_intent_unknown(self.clients[index].denying_peers, quorums) {
+            if may_deny && is_intent_unknown(self.clients[index].denying_peers, quorums) {
                 answers.push((self.clients.swap_remove(index).waiter, Reply::Answer(answer.clone())));
             }
         }

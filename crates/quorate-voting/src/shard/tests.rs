@@ -29,6 +29,7 @@ fn waiters_of_finished_intents_do_not_accumulate_while_no_slot_or_block_arrives(
         regions: vec![0; 3],
         peer_delays_us: vec![vec![100; 3]; 3],
         ledger_delays_us: vec![100; 3],
+        slot_us: 400_000,
         lifetime_slots: 8,
         fence_slots: 8,
         vote_timeout_us: 15_000,

@@ -25,8 +25,6 @@ impl Landing {
 pub struct LedgerStatus {
     /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
     pub newest_slot: Option<Slot>,
-    /// The timestamp of the newest slot on the state feed, or zero.
-    pub newest_time_ms: u64,
     /// The constant distance from the newest slot to the final one, or zero if the ledger states none. It is known with `newest_slot`.
     pub finality_slots: u64,
     /// The stored genesis hash, or else the one that the ledger has stated.

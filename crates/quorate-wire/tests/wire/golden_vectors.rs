@@ -42,7 +42,7 @@ fn create_block(slot: u64) -> BlockTime {
 fn create_stop_history() -> StopHistory {
     let mut stops = StopHistory::default();
     stops.set_stop(1, 28);
-    stops.revoke_known_stops();
+    stops.revoke_known_stops(2);
     stops
 }
 

@@ -1,7 +1,7 @@
 //! Passes a process's observations to the health monitor, on which the rules for stale state depend.
 
 use quorate_membership::{HealthInput, HealthMonitor};
-use quorate_wire::{Ledger, StopFlag};
+use quorate_wire::{HealthStatus, Ledger, StopFlag};
 
 use super::Process;
 
@@ -9,16 +9,21 @@ const UPDATE_INTERVAL_US: u64 = 20_000;
 
 pub(super) struct Health {
     monitor: HealthMonitor,
+    status: HealthStatus,
     next_update_us: u64,
 }
 
 impl Health {
     pub fn new(slot_us: u64) -> Self {
-        Self { monitor: HealthMonitor::new(slot_us), next_update_us: 0 }
+        Self { monitor: HealthMonitor::new(slot_us), status: HealthStatus::default(), next_update_us: 0 }
     }
 }
 
 impl Process {
+    pub fn get_health(&self) -> HealthStatus {
+        self.health.status
+    }
+
     pub(super) fn update_health(&mut self, now_us: u64) {
         if now_us < self.health.next_update_us {
             return;
@@ -36,6 +41,6 @@ impl Process {
             followed_slot: self.control.get_followed_slot(),
             ..HealthInput::default()
         };
-        self.control.update_health(now_us, &mut self.health.monitor, &input);
+        self.health.status = self.control.update_health(now_us, &mut self.health.monitor, &input);
     }
 }

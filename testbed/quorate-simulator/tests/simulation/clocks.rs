@@ -1,6 +1,7 @@
 //! No single executor extends a deadline.
 
-use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
+use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
+use quorate_types::ExecutorIndex;
 
 use crate::fixture::*;
 use crate::load::run_timeline;
@@ -76,21 +77,6 @@ fn executor_sends_nothing_late_after_a_pause_that_its_clocks_have_not_counted() 
     finish_run(&mut world);
 }
 
-/// Before the first heartbeat arrives, nothing distinguishes the pause from none.
-#[test]
-#[should_panic(expected = "lateness_us=")]
-fn known_issue_executor_that_hears_no_peer_after_such_a_pause_sends_late() {
-    let mut world = start_world(create_settings());
-    let loss = FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 };
-    world.apply_fault(loss.with_targets(ALL));
-    world.fire_trigger(&create_trigger(A));
-    world.run_for(50 * MS);
-    world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
-    world.pause_machine(A, SECOND, |_| ());
-    world.run_for(SECOND);
-    finish_run(&mut world);
-}
-
 #[test]
 fn backward_step_of_two_clocks_among_three_executors_extends_no_deadline() {
     let mut world = start_world(create_settings());
@@ -111,22 +97,66 @@ fn backward_step_of_two_clocks_among_three_executors_extends_no_deadline() {
     }
 }
 
-#[test]
-fn block_timestamps_stop_the_sends_of_three_executors_of_which_two_start_10_s_behind() {
+/// Restarts A, B and C without D and E, so that none knows which clocks a quorum has outvoted.
+fn restart_bare_quorum(offset_us: i64, skewed: &[ExecutorIndex]) -> (World, FaultId) {
     let mut world = start_world(create_settings());
-    let crash = world.apply_fault(FaultKind::Kill.with_targets([D, E]));
-    world.apply_fault(FaultKind::ClockSkew { offset_us: -10_000_000 }.with_targets([A, B]));
+    let crash = kill_executors(&mut world, &[D, E]);
+    world.apply_fault(FaultKind::ClockSkew { offset_us }.with_targets(skewed.iter().copied()));
     [A, B, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
     [A, B, C].into_iter().for_each(|index| await_activation(&mut world, index));
     world.run_for(SECOND);
-    let calls = [A, C].map(|ingress| world.fire_trigger(&Trigger { window_ms: 0, ..create_trigger(ingress) }));
-    assert!(await_outcome(&mut world, calls[1]).get_signature().is_none());
-    assert!(get_intent(&world).sends.is_empty(), "sent after the deadline");
-    world.undo_fault(crash);
-    [D, E].into_iter().for_each(|index| await_activation(&mut world, index));
-    world.run_for(SECOND);
-    let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(A) });
-    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    (world, crash)
+}
+
+#[test]
+fn two_of_three_clocks_that_start_behind_extend_no_deadline() {
+    for offset_us in [-40_000, -1_000_000, -10_000_000] {
+        let (mut world, crash) = restart_bare_quorum(offset_us, &[A, B]);
+        let calls = [A, C].map(|ingress| world.fire_trigger(&Trigger { window_ms: 0, ..create_trigger(ingress) }));
+        assert!(await_outcome(&mut world, calls[1]).get_signature().is_none(), "offset_us={offset_us}");
+        assert!(get_intent(&world).sends.is_empty(), "sent after the deadline: offset_us={offset_us}");
+        world.undo_fault(crash);
+        [D, E].into_iter().for_each(|index| await_activation(&mut world, index));
+        world.run_for(SECOND);
+        land_intent(&mut world, A, 1);
+    }
+}
+
+/// The ledger's timestamps are a minute ahead of all three clocks.
+#[test]
+fn three_equal_clocks_start_and_send_whatever_the_block_timestamps_are() {
+    let (mut world, _) = restart_bare_quorum(-60_000_000, &[A, B, C]);
+    land_intent(&mut world, A, 0);
+}
+
+#[test]
+fn clock_that_is_ahead_stops_no_send_once_a_quorum_has_outvoted_it_or_has_seen_its_step() {
+    for is_outvoted in [false, true] {
+        let mut world = start_world(create_settings());
+        world.apply_fault(FaultKind::Kill.with_targets([D, E].into_iter().filter(|_| !is_outvoted)));
+        world.run_for(SECOND);
+        world.apply_fault(FaultKind::ClockSkew { offset_us: 10_000_000 }.with_targets([A]));
+        if is_outvoted {
+            restart_executor(&mut world, A, FaultKind::Kill);
+            world.run_for(SECOND);
+        }
+        kill_executors(&mut world, &[D, E]);
+        world.run_for(15 * SECOND);
+        [A, B, C].into_iter().for_each(|ingress| land_intent(&mut world, ingress, ingress as u64));
+    }
+}
+
+#[test]
+fn silent_peers_do_not_repeat_the_slew_of_the_own_clock() {
+    let mut world = start_world(create_settings());
+    kill_executors(&mut world, &[D, E]);
+    for _ in 0..5 {
+        world.apply_fault(FaultKind::ClockSlew { offset_us: -60_000 }.with_targets([A]));
+        world.run_for(SECOND);
+    }
+    let lag_us = world.find_max_clock_lag_us();
+    assert!(lag_us < 2_000, "lag_us={lag_us}");
+    land_intent(&mut world, A, 0);
 }
 
 #[test]

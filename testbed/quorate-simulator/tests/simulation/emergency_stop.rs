@@ -357,3 +357,21 @@ fn stop_that_the_real_directory_would_undo_is_not_final() {
     assert!(!world.find_stopped_executors().contains(E), "the real disk has no stop");
     assert!(world.get_history().stop_events.iter().all(|event| !matches!(event.2, StopEvent::Final { .. })));
 }
+
+#[test]
+fn lost_disk_does_not_undo_a_stop_that_only_a_minority_has_resumed() {
+    for kind in [FaultKind::Wipe, to_rollback(0)] {
+        let mut world = start_world(create_settings());
+        world.take_snapshot();
+        stop_executors(&mut world, &ALL);
+        world.set_stopped(to_set(&[D, E]), false);
+        world.run_for(SECOND);
+        restart_executor(&mut world, A, kind);
+        assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+        let call = world.fire_trigger(&create_trigger(D));
+        assert!(await_outcome(&mut world, call).get_signature().is_none(), "kind={kind:?}");
+        assert_eq!(restart_cluster(&mut world), to_set(&[A, B, C]), "kind={kind:?}");
+        finish_run(&mut world);
+    }
+    check_seed(8201730);
+}

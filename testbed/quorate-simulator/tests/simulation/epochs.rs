@@ -2,7 +2,8 @@
 
 use quorate_membership::RecoveryWait;
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, StopEvent, Trigger, World};
-use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet};
+use quorate_wire::Condition;
 
 use crate::fixture::*;
 
@@ -15,11 +16,6 @@ fn measure_start_us(world: &mut World, index: ExecutorIndex) -> u64 {
     let start_us = world.get_time_us();
     await_activation(world, index);
     world.get_time_us() - start_us
-}
-
-fn land_intent(world: &mut World, ingress: ExecutorIndex, intent_number: u64) {
-    let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(ingress) });
-    assert!(await_outcome(world, call).get_signature().is_some(), "intent_number={intent_number}");
 }
 
 fn has_final_stop(world: &World) -> bool {
@@ -41,7 +37,7 @@ fn start_with_every_peer_needs_no_record() {
 
 #[test]
 fn start_beside_three_peers_needs_one_record_and_beside_two_the_expiry() {
-    for (down, range_ms) in [(&[E][..], 0..1_000), (&[D, E], 6_400..7_600)] {
+    for (down, range_ms) in [(&[E][..], 0..1_000), (&[D, E], 6_000..7_000)] {
         let mut world = start_world(create_settings());
         kill_executors(&mut world, down);
         restart_executor(&mut world, A, FaultKind::Kill);
@@ -116,6 +112,70 @@ fn fence_stops_an_original_whose_side_gets_no_blocks() {
     finish_run(&mut world);
 }
 
+/// The original's side certifies an id in every slot until the fence stops it, and none of its copies arrives.
+#[test]
+fn clone_starts_only_after_the_last_certificate_of_the_original_has_expired() {
+    let mut world = start_world(create_settings());
+    split_cluster(&mut world);
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
+    world
+        .apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets([A, B, C]));
+    assert!(world.wait_until(TIMEOUT_US, |world| count_records(world) > 0));
+    world.apply_fault(FaultKind::BlockLag { delay_us: 15 * SECOND }.with_targets([B, C]));
+    let mut intent_count = 0;
+    while !world.wait_until(200 * MS, |world| world.is_clone_active(A)) {
+        world.fire_trigger(&Trigger { intent_number: intent_count, ..create_trigger(B) });
+        intent_count += 1;
+    }
+    world.run_for(30 * MS);
+    for intent_number in 0..intent_count {
+        world.fire_trigger(&Trigger { intent_number, action: ActionKind::Instructions, ..create_trigger(D) });
+    }
+    world.run_for(SECOND);
+    assert_eq!(world.get_history().ledger.landings.len() as u64, intent_count);
+    finish_run(&mut world);
+}
+
+#[test]
+fn side_that_misses_the_record_of_a_clone_denies_no_landing() {
+    for kind in [FaultKind::LedgerPartition, FaultKind::BlockLag { delay_us: 15 * SECOND }] {
+        let mut world = start_world(create_settings());
+        world.apply_fault(kind.with_targets([B, C]));
+        world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
+        split_cluster(&mut world);
+        assert!(world.wait_until(TIMEOUT_US, |world| world.is_clone_active(A)));
+        world.run_for(SECOND);
+        land_intent(&mut world, D, 0);
+        let calls = [A, B].map(|ingress| world.fire_trigger(&Trigger { is_query: true, ..create_trigger(ingress) }));
+        world.run_for(2 * SECOND);
+        assert_ne!(world.get_result(calls[1]), Some(Answer::Unknown), "kind={kind:?}");
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn unknown_id_is_denied_with_every_peer_or_with_the_ledger() {
+    for fault in [FaultKind::LedgerPartition.with_targets(ALL), FaultKind::Kill.with_targets([D, E])] {
+        let mut world = start_world(create_settings());
+        world.apply_fault(fault);
+        world.run_for(20 * SECOND);
+        let call = world.fire_trigger(&Trigger { is_query: true, ..create_trigger(A) });
+        world.run_for(50 * MS);
+        assert_eq!(world.get_result(call), Some(Answer::Unknown), "fault={fault:?}");
+    }
+}
+
+/// Every block has a stranger's record that would supersede all executors.
+#[test]
+fn record_of_another_payer_changes_no_epoch() {
+    let mut world = World::new(create_settings());
+    world.run_for(5 * SECOND);
+    for index in ALL {
+        assert_eq!(world.find_tracker(index).map(|tracker| tracker.get_view().epoch_number), Some(0), "index={index}");
+    }
+    land_intent(&mut world, A, 0);
+}
+
 #[test]
 fn expired_certificate_of_the_original_explains_no_landing_of_the_clone() {
     let mut world = start_world(create_settings());
@@ -155,6 +215,44 @@ fn silent_member_is_removed_only_for_a_refusal_and_returns_after_its_probation()
     assert!(world.wait_until(3 * SECOND, |world| world.find_tracker(E).unwrap().is_synced()));
     assert!(world.list_outcomes(E).contains(&refusal));
     finish_run(&mut world);
+}
+
+#[test]
+fn removed_executor_is_a_problem_and_returns_although_it_stalls_every_two_seconds() {
+    let mut world = start_world(create_settings());
+    let is_reported = |world: &World| world.find_health(A).unwrap().conditions[E].contains(Condition::NotMember);
+    assert!(!is_reported(&world));
+    remove_members(&mut world, &[E]);
+    world.run_for(500 * MS);
+    assert!(is_reported(&world));
+    for _ in 0..6 {
+        let pause = world.apply_fault(FaultKind::Pause.with_targets([E]));
+        world.run_for(300 * MS);
+        world.undo_fault(pause);
+        world.run_for(1_700 * MS);
+    }
+    assert_eq!((get_members(&world, A), is_reported(&world)), (to_set(&ALL), false));
+    finish_run(&mut world);
+}
+
+/// The operator's command repeats its call until the stop is final.
+#[test]
+fn restart_just_before_or_after_the_end_of_a_stop_removes_no_member() {
+    for restart_ms in [2_500, 4_500] {
+        let mut world = start_world(create_settings());
+        world.set_stopped(to_set(&ALL), true);
+        let command_us = world.get_time_us();
+        for _ in 0..restart_ms / 500 {
+            world.run_for(500 * MS);
+            world.repeat_stop(to_set(&ALL), command_us);
+        }
+        assert_eq!(has_final_stop(&world), restart_ms > 4_000);
+        let outage = kill_executors(&mut world, &[B]);
+        world.run_for(SECOND);
+        world.undo_fault(outage);
+        world.run_for(3 * SECOND);
+        assert_eq!(get_members(&world, A), to_set(&ALL), "restart_ms={restart_ms}");
+    }
 }
 
 #[test]

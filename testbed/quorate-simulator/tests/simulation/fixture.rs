@@ -133,3 +133,8 @@ pub fn remove_members(world: &mut World, targets: &[ExecutorIndex]) {
     world.undo_fault(partition);
     assert!(world.wait_until(SECOND, |world| ALL.iter().all(|&index| get_members(world, index) == staying)));
 }
+
+pub fn land_intent(world: &mut World, ingress: ExecutorIndex, intent_number: u64) {
+    let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(ingress) });
+    assert!(await_outcome(world, call).get_signature().is_some(), "intent_number={intent_number}");
+}

@@ -8,33 +8,6 @@ use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
 use crate::load::{run_narrow_links, run_overloaded_links, run_timeline};
 
-/// See `bug-late-sends-and-landings.md`.
-#[test]
-#[should_panic(expected = "sent after the deadline")]
-fn known_issue_two_clocks_that_are_under_2_s_behind_from_the_start_extend_a_deadline() {
-    let mut world = start_world(create_settings());
-    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
-    world.apply_fault(FaultKind::ClockSkew { offset_us: -1_000_000 }.with_targets([A, B]));
-    [A, B, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
-    world.run_for(15 * SECOND);
-    let call = world.fire_trigger(&Trigger { window_ms: 0, ..create_trigger(A) });
-    await_outcome(&mut world, call);
-    assert!(get_intent(&world).sends.is_empty(), "sent after the deadline");
-}
-
-/// See `bug-late-sends-and-landings.md`. A thread that stalls inside the send call has the same effect.
-#[test]
-#[should_panic(expected = "landed after the deadline")]
-fn known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late() {
-    let mut world = start_world(create_settings());
-    let deadline_us = world.get_time_us() + 300 * MS;
-    let call = world.fire_trigger(&create_trigger(A));
-    world.apply_fault(FaultKind::LedgerRoute { delay_us: 500 * MS }.with_targets(ALL));
-    await_outcome(&mut world, call);
-    let mut landings = world.get_history().iter_landings(get_key());
-    assert!(landings.all(|landing| landing.arrived_us <= deadline_us), "landed after the deadline");
-}
-
 /// See `bug-misses-with-a-live-quorum.md`, as for all tests below.
 fn assert_no_avoidable_miss(seeds: &[u64], max_rate: f64) {
     let report = run_sweep(&SweepSettings { seeds: seeds.to_vec(), max_rate, ..SweepSettings::default() });

@@ -21,6 +21,7 @@ mod emergency_stop;
 mod epochs;
 mod fee_payer_changes;
 mod fixture;
+mod impossibilities;
 mod known_issues;
 mod load;
 mod long_windows;

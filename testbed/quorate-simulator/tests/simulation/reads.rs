@@ -8,7 +8,7 @@ use quorate_types::{
     Signature,
 };
 use quorate_voting::Shard;
-use quorate_wire::{Lookup, Message, Reply};
+use quorate_wire::{Lookup, Message, Reply, View};
 
 use crate::fixture::*;
 use crate::lost_skip::StubNode;
@@ -35,6 +35,7 @@ fn create_landing(action_hash: Option<ActionHash>) -> Outcome {
 fn create_shard(stored: Option<Outcome>) -> Shard<u64, StubNode> {
     let node = StubNode { lookup: stored.map(Lookup::Found), ..StubNode::default() };
     let mut shard = Shard::new(Arc::new(create_settings().create_cluster(A)), Arc::new(node));
+    shard.set_view(View { fence_end_us: u64::MAX, ..View::default() });
     shard.activate();
     shard
 }

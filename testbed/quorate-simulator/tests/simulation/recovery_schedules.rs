@@ -102,7 +102,7 @@ fn undetected_rollback_with_lagging_scanners_lands_once() {
 }
 
 #[test]
-fn any_quorum_starts_cold_within_eight_seconds_and_keeps_its_answers() {
+fn any_quorum_starts_cold_within_seven_seconds_and_keeps_its_answers() {
     for quorum in (0..32).map(ExecutorSet).filter(|set| set.len() == 3) {
         let mut world = start_world(create_settings());
         let call = world.fire_trigger(&create_trigger(A));
@@ -110,7 +110,7 @@ fn any_quorum_starts_cold_within_eight_seconds_and_keeps_its_answers() {
         world.apply_fault(FaultKind::PowerLoss.with_targets((to_set(&ALL) - quorum).iter()));
         let outage = world.apply_fault(FaultKind::PowerLoss.with_targets(quorum.iter()));
         world.undo_fault(outage);
-        assert!(world.wait_until(8 * SECOND, |world| world.find_active_executors() == quorum), "quorum={quorum:?}");
+        assert!(world.wait_until(7 * SECOND, |world| world.find_active_executors() == quorum), "quorum={quorum:?}");
         let query = world.fire_trigger(&Trigger { is_query: true, executors: Some(quorum), ..create_trigger(A) });
         assert_eq!(await_outcome(&mut world, query).status, outcome.status);
         finish_run(&mut world);

@@ -166,3 +166,9 @@ fn termination_that_found_no_peer_is_repeated_while_a_client_waits() {
     assert!(await_outcome(&mut world, calls[0]).get_signature().is_none());
     finish_run(&mut world);
 }
+
+/// Three executors are unchecked for eight accounts, and the present period's is the last of each report.
+#[test]
+fn accounts_pass_their_start_checks_together() {
+    check_seed(2027015923);
+}

@@ -65,10 +65,9 @@ fn scenarios_at_other_rates_with_a_corrected_cause_have_no_avoidable_miss() {
     }
 }
 
-/// The uplinks of one region have 165 kbit/s. Two of 979 triggers miss.
+/// The uplinks of one region have 165 kbit/s, and drop nearly all its heartbeats while other packets pass.
 #[test]
-#[should_panic(expected = "request_late")]
-fn known_issue_requests_are_late_on_a_very_narrow_link() {
+fn region_whose_heartbeats_are_lost_on_a_very_narrow_link_is_slow() {
     let report = run_sweep(&SweepSettings { seeds: vec![808647], max_rate: 300.0, ..SweepSettings::default() });
     assert!(report.is_success(), "{report}");
 }
