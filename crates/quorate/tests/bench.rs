@@ -135,7 +135,7 @@ fn cluster_keeps_its_promises_on_a_ledger_that_behaves_like_a_real_chain() {
 #[test]
 fn bench_checks_a_run_with_a_restart_and_removes_its_directory() {
     let fixture = Fixture::new(
-        "repin_fraction = 0.02\npreloaded_intent_count = 300\n\
+        "repin_fraction = 0.02\nhigh_priority_fraction = 0.5\npreloaded_intent_count = 300\n\
          [[fault]]\nat_s = 2\nduration_s = 1\nkind = 'kill'\ntargets = ['eu-central-1']",
     );
     let output = fixture.create_command("bench --workload workload.toml --report report.json --work-dir runs").output();
@@ -146,6 +146,7 @@ fn bench_checks_a_run_with_a_restart_and_removes_its_directory() {
     assert_consistent_report(&report, 10_000.0);
     assert_eq!(report["unexpected_exits"], Value::Array(Vec::new()));
     assert_eq!(report["preloaded_checked_count"], 300);
+    assert!((4_500..5_500).contains(&report["high_priority_intent_count"].as_u64().unwrap()));
     assert_eq!(report["regions"]["ap-northeast"]["floor_ms"], 76.25);
     assert_eq!(report["restarts"][0]["executor"], "eu-central-1");
     assert!(report["restarts"][0]["ready_after_s"].is_f64() && report["dropped_packet_count"].is_u64());
@@ -189,6 +190,8 @@ fn fees_of_bots_with_their_own_tokens_stay_within_a_cap_that_refuses_intents() {
         (1..=fees["max_lamports"].as_u64().unwrap()).contains(&fees["landed_lamports"].as_u64().unwrap()),
         "{fees}"
     );
+    let max_transfer_lamports = fees["max_transfer_lamports"].as_u64().unwrap();
+    assert!((1..=max_transfer_lamports).contains(&fees["transfer_lamports"].as_u64().unwrap()), "{fees}");
 }
 
 #[test]

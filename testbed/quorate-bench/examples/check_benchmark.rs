@@ -26,7 +26,12 @@ const FEE_PAYER_SEED: [u8; 32] = [9; 32];
 fn create_attempt(trigger: &Trigger) -> Attempt {
     let pinned_slot = ORIGIN_SLOT + (trigger.time_us / GRID.slot_us) as Slot;
     Attempt {
-        content: RequestContent { kind: trigger.kind, account_index: trigger.account_index, pinned_slot },
+        content: RequestContent {
+            kind: trigger.kind,
+            account_index: trigger.account_index,
+            pinned_slot,
+            has_tip: false,
+        },
         deadline_ms: (ORIGIN_US + trigger.time_us) as u64 / 1000 + 300,
         response_delay_us: 250_000,
         ..Attempt::new(Purpose::Trigger, trigger.intent_number, trigger.region_index, ORIGIN_US + trigger.time_us)
@@ -133,7 +138,8 @@ fn main() -> anyhow::Result<()> {
         clock_tolerance_ms: 0.0,
     };
     let (rss_before, start) = (read_status_line("VmRSS:")?, Instant::now());
-    let report = check_arrivals(&options, &ExpectedTransactions::new(market, builder, 150, end_times_us), arrivals)?;
+    let report =
+        check_arrivals(&options, &ExpectedTransactions::new(market, builder, 150, end_times_us), vec![arrivals])?;
     ensure!(
         report.violation_count == 0 && report.submitted_count == digests.len() as u64,
         "{:?}",

@@ -71,6 +71,11 @@ fn generated_actions_have_benchmark_size_at_any_pinned_slot() {
             let size = build_action(&market.generate_action(kind, index, SLOT), &window).map(|built| built.bytes.len());
             assert!(matches!(size, Ok(1_100..=1_232)), "seed={seed}, kind={kind:?}, index={index}, size={size:?}");
         }
+        for index in 0..ACCOUNT_COUNT {
+            let size =
+                build_action(&market.generate_tipped_action(index, SLOT), &window).map(|built| built.bytes.len());
+            assert!(matches!(size, Ok(1_100..=1_232)), "seed={seed}, index={index}, size={size:?}");
+        }
     }
 }
 

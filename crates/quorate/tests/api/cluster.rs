@@ -21,6 +21,7 @@ pub const EXECUTOR_COUNT: usize = 5;
 /// These tests check answers, not latency, and must pass on a slow machine.
 pub const WINDOW_MS: u32 = 1_500;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ACCOUNT_COUNT: u32 = 100;
 
 pub struct TestCluster {
@@ -40,7 +41,7 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !condition().await {
         assert!(Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -167,11 +168,18 @@ impl TestCluster {
         self.send_request(self.http_client.post(url).json(&format_intent_json(intent))).await
     }
 
-    /// Returns the body of a final answer.
+    /// Returns the body of a final answer. An executor whose peers were starved of CPU time for a moment answers
+    /// `no_quorum` without starting the intent, which is then sent again, as the SDKs do.
     pub async fn submit(&self, executor: usize, intent: &Intent) -> Value {
-        let (status, body) = self.post_intent(executor, intent, 30_000).await;
-        assert_eq!(status, 200, "{body}");
-        body
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let (status, body) = self.post_intent(executor, intent, 30_000).await;
+            if body["error"]["code"] != "no_quorum" || Instant::now() >= deadline {
+                assert_eq!(status, 200, "{body}");
+                return body;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the distinct signatures that have arrived at the ledger for `intent_id`, accepted or not.

@@ -178,6 +178,9 @@ impl Intent<'_> {
             copies.iter().for_each(|copy| self.check_deadline(copy, source, findings));
             if self.find_landing().is_some_and(|landing| landing.digest == copies[0].digest) {
                 self.check_conflict_flags(source, findings);
+                let content = source.attempt.content;
+                *findings.transfer_sums.entry(content.pinned_slot).or_default() +=
+                    content.get_tip_lamports(self.run.expected.get_market());
             }
         }
     }

@@ -13,7 +13,7 @@ use crate::checker::caps::FeeCounter;
 use crate::checker::evidence::{Arrival, Verdict};
 use crate::checker::expected::ExpectedTransactions;
 use crate::checker::report::CheckReport;
-use crate::checker::run::{CheckOptions, check_arrivals};
+use crate::checker::run::{CheckOptions, READER_COUNT, check_arrivals};
 
 /// Checks the histories against a ledger's records. `config` is any executor's; only its public settings are read.
 pub fn check_ledger(
@@ -38,18 +38,19 @@ pub fn check_ledger(
     let slot_end_times_us = slot_end_times_ns.iter().map(|time_ns| (time_ns / 1000) as i64).collect();
     let expected = ExpectedTransactions::new(market, builder, settings.max_blockhash_age as usize, slot_end_times_us);
     let record_payer = config.record_payer.address.0.into();
-    let mut fees = FeeCounter::new(
-        &config.document.limits,
-        settings.max_blockhash_age - settings.lifetime_slots,
-        &slot_end_times_ns,
-    );
-    let mut convert = |arrival| {
-        fees.add_arrival(&arrival);
-        convert_arrival(arrival, &record_payer)
-    };
-    let arrivals = records.read_arrivals()?.filter_map(|arrival| arrival.map(&mut convert).transpose());
-    let mut report = check_arrivals(options, &expected, arrivals)?;
-    report.set_period_fees(fees.list_periods());
+    let pin_offset_slots = settings.max_blockhash_age - settings.lifetime_slots;
+    let create_counter = |_| FeeCounter::new(&config.document.limits, pin_offset_slots, &slot_end_times_ns);
+    let mut counters = Vec::from_iter((0..READER_COUNT).map(create_counter));
+    let parts = records.read_arrival_parts(READER_COUNT)?.into_iter().zip(&mut counters).map(|(arrivals, fees)| {
+        let mut convert = move |arrival| {
+            fees.add_arrival(&arrival);
+            convert_arrival(arrival, &record_payer)
+        };
+        arrivals.filter_map(move |arrival| arrival.map(&mut convert).transpose())
+    });
+    let mut report = check_arrivals(options, &expected, parts.collect())?;
+    let fees = counters.into_iter().reduce(FeeCounter::merge).expect("READER_COUNT is positive");
+    report.set_period_fees(fees.list_periods(&report.transfer_sums));
     Ok(report)
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::load::workload::KindShares;
 use indexmap::IndexMap;
+use quorate_types::{Priority, Slot};
 use serde::Serialize;
 
 use crate::checker::caps::PeriodFees;
@@ -37,6 +38,8 @@ pub struct CheckReport {
     pub contested_missed_count: u64,
     /// The other misses that no fault excuses.
     pub missed_with_quorum_count: u64,
+    pub high_priority_intent_count: u64,
+    pub high_priority_missed_count: u64,
     pub violation_count: u64,
     pub violation_counts: BTreeMap<ViolationKind, u64>,
     /// Up to 100 examples of each kind in `violation_counts`.
@@ -60,6 +63,8 @@ pub struct CheckReport {
     pub late_trigger_count: u64,
     pub regions: IndexMap<String, RegionReport>,
     pub kinds: IndexMap<&'static str, KindReport>,
+    /// The priorities that any trigger had, the highest first.
+    pub priorities: IndexMap<&'static str, KindReport>,
     pub ledger_copies_per_intent: f64,
     pub mean_transaction_bytes: f64,
     /// How far the pins trail the ledger's newest slot at the time of their calls.
@@ -70,6 +75,8 @@ pub struct CheckReport {
     pub incomplete_history_count: usize,
     /// Empty without a cap on the cluster's fees.
     pub period_fees: Vec<PeriodFees>,
+    #[serde(skip)]
+    pub(crate) transfer_sums: BTreeMap<Slot, u64>,
     pub seconds: Vec<SecondReport>,
 }
 
@@ -168,6 +175,9 @@ impl CheckReport {
             missed_count: latency.get_infinite_count(),
             latency_ms: latency.to_percentiles(),
         };
+        let priorities = Priority::ALL.into_iter().zip(&figures.priority_latencies).rev();
+        let priorities = priorities.filter(|(_, latency)| latency.get_count() > 0);
+        let high_priority_latency = &figures.priority_latencies[Priority::High.to_index()];
         Self {
             workload: workload.name.clone(),
             topology: topology.get_name().to_owned(),
@@ -184,6 +194,8 @@ impl CheckReport {
             contested_count: figures.contested_count,
             contested_missed_count: seconds.iter().map(|second| second.contested_missed_count).sum(),
             missed_with_quorum_count: seconds.iter().map(|second| second.missed_with_quorum_count).sum(),
+            high_priority_intent_count: high_priority_latency.get_count(),
+            high_priority_missed_count: high_priority_latency.get_infinite_count(),
             violation_count: findings.violations.values().map(|(count, _)| count).sum(),
             violation_counts: findings.violations.iter().map(|(kind, (count, _))| (*kind, *count)).collect(),
             violations: findings.violations.into_values().flat_map(|(_, listed)| listed).collect(),
@@ -202,18 +214,20 @@ impl CheckReport {
             late_trigger_count: figures.late_trigger_count,
             regions: topology.get_region_names().enumerate().map(build_region).collect(),
             kinds: KindShares::NAMES.into_iter().zip(figures.kind_latencies.iter().map(build_kind)).collect(),
+            priorities: priorities.map(|(priority, latency)| (priority.to_name(), build_kind(latency))).collect(),
             ledger_copies_per_intent: compute_mean(figures.arrival_count as f64, intent_count),
             mean_transaction_bytes: compute_mean(figures.arrival_bytes as f64, figures.arrival_count),
             pin_age_slots: compute_mean(figures.pin_age_sum_slots as f64, intent_count),
             clocks: BTreeMap::new(),
             incomplete_history_count: 0,
             period_fees: Vec::new(),
+            transfer_sums: findings.transfer_sums,
             seconds,
         }
     }
 
     pub(crate) fn set_period_fees(&mut self, periods: Vec<PeriodFees>) {
-        for violation in periods.iter().filter_map(PeriodFees::find_violation) {
+        for violation in periods.iter().flat_map(PeriodFees::list_violations) {
             self.violation_count += 1;
             *self.violation_counts.entry(violation.kind).or_default() += 1;
             self.violations.push(violation);

@@ -29,6 +29,9 @@ const MAX_PARTITION_COUNT: usize = 384;
 /// Bounds the memory, which is one partition per thread.
 const MAX_THREAD_COUNT: usize = 32;
 
+/// The threads that read one history, or the ledger's log. Each has a buffer for every partition.
+pub(crate) const READER_COUNT: u64 = 8;
+
 pub struct CheckOptions<'a> {
     pub history_paths: &'a [PathBuf],
     pub timeline: &'a Timeline,
@@ -66,9 +69,7 @@ struct HistorySummary {
 }
 
 fn partition_history(path: &Path, partitions: &Partitions<Observation>) -> anyhow::Result<HistorySummary> {
-    let reader = HistoryReader::open(path)?;
-    let header = reader.header.clone();
-    let (mut offsets, mut is_complete) = (OffsetModel::default(), false);
+    let (header, mut offsets) = (HistoryReader::open(path)?.header, OffsetModel::default());
     if header.region_name.is_some() {
         for record in HistoryReader::open(path)? {
             if let Record::ClockSample(sample) = record? {
@@ -77,23 +78,31 @@ fn partition_history(path: &Path, partitions: &Partitions<Observation>) -> anyho
         }
         ensure!(offsets.summarize().is_some(), "the history has no clock sample");
     }
-    let mut convert_record = |record| {
-        is_complete = record == Record::End;
-        let Record::Attempt(attempt) = record else { return Ok(None) };
-        let region_index = usize::from(attempt.region_index);
-        ensure!(region_index < header.workload.get_region_count(), "unknown region_index={region_index}");
-        let key = IntentKey::from_intent_id(&header.to_intent_id(&attempt));
-        Ok(Some(Observation { key, attempt, clock: offsets.find_offset(attempt.scheduled_at_us) }))
+    let partition_part = |reader: HistoryReader<_>| {
+        let (mut intent_id, mut is_complete) = (String::new(), false);
+        let mut convert_record = |record| {
+            is_complete = record == Record::End;
+            let Record::Attempt(attempt) = record else { return Ok(None) };
+            let region_index = usize::from(attempt.region_index);
+            ensure!(region_index < header.workload.get_region_count(), "unknown region_index={region_index}");
+            header.write_intent_id(&attempt, &mut intent_id);
+            let key = IntentKey::from_intent_id(&intent_id);
+            Ok(Some(Observation { key, attempt, clock: offsets.find_offset(attempt.scheduled_at_us) }))
+        };
+        partitions.append_records(reader.filter_map(|record| record.and_then(&mut convert_record).transpose()))?;
+        Ok(is_complete)
     };
-    partitions.append_records(reader.filter_map(|record| record.and_then(&mut convert_record).transpose()))?;
+    let parts = HistoryReader::open_parts(path, READER_COUNT)?.into_par_iter();
+    // The last part has the last record.
+    let is_complete = parts.map(partition_part).collect::<anyhow::Result<Vec<_>>>()?.last() == Some(&true);
     Ok(HistorySummary { region_name: header.region_name, offsets, is_complete })
 }
 
-/// Checks the histories against `arrivals`, which must be everything that reached the ledger from executors.
+/// Checks the histories against `arrival_parts`, which together must be everything that reached the ledger from executors.
 pub fn check_arrivals(
     options: &CheckOptions,
     expected: &ExpectedTransactions,
-    arrivals: impl Iterator<Item = anyhow::Result<Arrival>> + Send,
+    arrival_parts: Vec<impl Iterator<Item = anyhow::Result<Arrival>> + Send>,
 ) -> anyhow::Result<CheckReport> {
     let header = read_common_header(options.history_paths)?;
     let (topology, market) = (&header.workload.topology, expected.get_market());
@@ -135,13 +144,19 @@ pub fn check_arrivals(
         digest: dropped.digest,
     };
     let dropped = options.timeline.dropped_submissions_path.as_deref().map(DroppedSubmission::read_file).transpose()?;
-    let arrivals = arrivals.chain(dropped.into_iter().flatten().map(|dropped| dropped.map(convert_dropped)));
+    let dropped = dropped.into_iter().flatten().map(|dropped| dropped.map(convert_dropped).and_then(validate_sender));
+    let partition_arrivals = || {
+        arrival_parts.into_par_iter().try_for_each(|arrivals| {
+            arrival_partitions.append_records(arrivals.map(|arrival| arrival.and_then(validate_sender)))
+        })?;
+        arrival_partitions.append_records(dropped)
+    };
     let partition_file = |path: &PathBuf| {
         partition_history(path, &observation_partitions).with_context(|| format!("history {}", path.display()))
     };
     let (histories, arrivals_result) = pool.join(
         || options.history_paths.par_iter().map(partition_file).collect::<anyhow::Result<Vec<_>>>(),
-        || arrival_partitions.append_records(arrivals.map(|arrival| arrival.and_then(validate_sender))),
+        partition_arrivals,
     );
     let histories = arrivals_result.and(histories)?;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use quorate_types::RefusalReason;
+use quorate_types::{Priority, RefusalReason, Slot};
 
 use crate::checker::deadline::MAX_PAUSED_SEND_COUNT;
 use crate::checker::evidence::{Observation, Verdict};
@@ -29,6 +29,8 @@ pub(crate) struct Findings {
     pub violations: BTreeMap<ViolationKind, (u64, BTreeSet<Violation>)>,
     paused_sends: BTreeMap<PauseKey, (usize, Violation)>,
     pub stalled_calls: StalledCalls,
+    /// The lamports that the landed transactions transfer, by their pinned slot.
+    pub transfer_sums: BTreeMap<Slot, u64>,
     /// It leaves out the warm-up.
     pub late_landing_count: u64,
     pub corrupt_submission_count: u64,
@@ -61,6 +63,7 @@ impl Findings {
             .into_iter()
             .for_each(|(pause, (count, example))| self.add_paused_sends(pause, count, example));
         self.stalled_calls.merge(other.stalled_calls);
+        other.transfer_sums.into_iter().for_each(|(slot, sum)| *self.transfer_sums.entry(slot).or_default() += sum);
         self.late_landing_count += other.late_landing_count;
         self.corrupt_submission_count += other.corrupt_submission_count;
         self.foreign_intent_count += other.foreign_intent_count;
@@ -127,6 +130,7 @@ pub(crate) struct Figures {
     pub region_latencies: Vec<LatencyDistribution>,
     pub region_answer_latencies: Vec<LatencyDistribution>,
     pub kind_latencies: [LatencyDistribution; 3],
+    pub priority_latencies: [LatencyDistribution; Priority::COUNT],
     pub generator_lag: LatencyDistribution,
     pub late_trigger_count: u64,
 }
@@ -172,6 +176,7 @@ impl Figures {
         self.region_answer_latencies[region_index]
             .record(first_answer.map(|answer| get_answered_at_us(answer) - start_us));
         self.kind_latencies[trigger.attempt.content.kind as usize].record(latency_us);
+        self.priority_latencies[trigger.attempt.priority.to_index()].record(latency_us);
         self.generator_lag.record(Some(trigger.attempt.lag_us.into()));
         self.late_trigger_count += u64::from(i64::from(trigger.attempt.lag_us) > MAX_TIMELY_LAG_US);
 
@@ -218,6 +223,7 @@ impl Figures {
         merge_all(&mut self.region_latencies, &other.region_latencies);
         merge_all(&mut self.region_answer_latencies, &other.region_answer_latencies);
         merge_all(&mut self.kind_latencies, &other.kind_latencies);
+        merge_all(&mut self.priority_latencies, &other.priority_latencies);
         self.generator_lag.merge(&other.generator_lag);
         self.late_trigger_count += other.late_trigger_count;
     }

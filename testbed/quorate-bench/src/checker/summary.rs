@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::checker::latency::Percentiles;
-use crate::checker::report::CheckReport;
+use crate::checker::report::{CheckReport, KindReport};
 
 const MAX_PRINTED_VIOLATIONS_PER_KIND: usize = 3;
 const MAX_PRINTED_SECONDS: usize = 12;
@@ -53,6 +53,10 @@ impl Summary<'_> {
         }
         for (name, kind) in report.kinds.iter().filter(|(_, kind)| kind.intent_count > 0) {
             write_row(&format!("  {name}"), kind.intent_count, Some(kind.missed_count), None, &kind.latency_ms)?;
+        }
+        for (name, priority) in report.priorities.iter().filter(|_| report.high_priority_intent_count > 0) {
+            let KindReport { intent_count, missed_count, latency_ms } = priority;
+            write_row(&format!("  priority {name}"), *intent_count, Some(*missed_count), None, latency_ms)?;
         }
         write_row("to the answer", report.intent_count, None, None, &report.answer_latency_ms)?;
         for (name, region) in &report.regions {
@@ -117,7 +121,11 @@ impl Summary<'_> {
         counts.filter(|(_, count)| *count > 0).try_for_each(|(label, count)| writeln!(output, "{label}: {count}"))?;
         for fees in &report.period_fees {
             let percent = 100.0 * fees.landed_lamports as f64 / fees.max_lamports as f64;
-            writeln!(output, "fees: {} lamports in one period, {percent:.1}% of the cap", fees.landed_lamports)?;
+            write!(output, "fees: {} lamports in one period, {percent:.1}% of the cap", fees.landed_lamports)?;
+            if let Some(max_lamports) = fees.max_transfer_lamports {
+                write!(output, "; transfers: {:.1}%", 100.0 * fees.transfer_lamports as f64 / max_lamports as f64)?;
+            }
+            writeln!(output)?;
         }
         report.clocks.iter().try_for_each(|(region, clock)| {
             writeln!(

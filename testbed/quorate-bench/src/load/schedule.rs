@@ -6,6 +6,7 @@
 
 use std::ops::RangeInclusive;
 
+use quorate_types::Priority;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
@@ -51,6 +52,8 @@ pub struct Trigger {
     pub retry_delay_us: Option<i64>,
     pub repin_delay_us: Option<i64>,
     pub redundant: Option<RedundantTrigger>,
+    /// Of all its calls.
+    pub priority: Priority,
 }
 
 /// Returns the number of streams. It depends on the workload alone, so that a seed gives one schedule on any machine.
@@ -78,6 +81,19 @@ fn compute_rates(phase: &Phase, slot_us: i64) -> (f64, f64) {
     }
     let trigger_share = phase.slot_burst_fraction;
     (phase.rate * trigger_share / time_share, phase.rate * (1.0 - trigger_share) / (1.0 - time_share))
+}
+
+/// Returns the rate per second of all streams at `time_us`, and the time at which it may next change.
+pub fn find_rate(workload: &Workload, grid: SlotGrid, time_us: i64) -> (f64, i64) {
+    let phases = &workload.phases;
+    let index = phases.partition_point(|phase| convert_seconds_to_us(phase.start_s) <= time_us).saturating_sub(1);
+    let phase_end_s = phases.get(index + 1).map_or(workload.duration_s, |phase| phase.start_s);
+    let (burst_rate, remaining_rate) = compute_rates(&phases[index], grid.slot_us);
+    let burst_us = convert_ms_to_us(phases[index].slot_burst_ms);
+    let offset_us = (time_us - grid.boundary_us).rem_euclid(grid.slot_us);
+    let (rate, end_offset_us) =
+        if offset_us < burst_us { (burst_rate, burst_us) } else { (remaining_rate, grid.slot_us) };
+    (rate, (time_us - offset_us + end_offset_us).min(convert_seconds_to_us(phase_end_s)))
 }
 
 /// One stream of triggers in the order of time.
@@ -112,25 +128,12 @@ impl<'a> Schedule<'a> {
         }
     }
 
-    /// Returns this stream's rate per microsecond at `time_us`, and the time at which the rate may next change.
-    fn find_rate(&self, time_us: i64) -> (f64, i64) {
-        let phases = &self.workload.phases;
-        let index = phases.partition_point(|phase| convert_seconds_to_us(phase.start_s) <= time_us).saturating_sub(1);
-        let phase_end_s = phases.get(index + 1).map_or(self.workload.duration_s, |phase| phase.start_s);
-        let (burst_rate, remaining_rate) = compute_rates(&phases[index], self.grid.slot_us);
-        let burst_us = convert_ms_to_us(phases[index].slot_burst_ms);
-        let offset_us = (time_us - self.grid.boundary_us).rem_euclid(self.grid.slot_us);
-        let (rate, end_offset_us) =
-            if offset_us < burst_us { (burst_rate, burst_us) } else { (remaining_rate, self.grid.slot_us) };
-        let end_us = (time_us - offset_us + end_offset_us).min(convert_seconds_to_us(phase_end_s));
-        (rate / 1e6 / self.stream_count as f64, end_us)
-    }
-
     /// Advances to the next arrival by inverting the cumulative rate. Returns `None` at the end of the load.
     fn advance_time(&mut self) -> Option<i64> {
         let mut remaining_count: f64 = self.random.sample(Exp1);
         while (self.time_us.floor() as i64) < convert_seconds_to_us(self.workload.duration_s) {
-            let (rate, end_us) = self.find_rate(self.time_us.floor() as i64);
+            let (total_rate, end_us) = find_rate(self.workload, self.grid, self.time_us.floor() as i64);
+            let rate = total_rate / 1e6 / self.stream_count as f64;
             let expected_count = rate * (end_us as f64 - self.time_us);
             if remaining_count < expected_count {
                 self.time_us += remaining_count / rate;
@@ -144,6 +147,12 @@ impl<'a> Schedule<'a> {
 
     fn draw_delay(&mut self, probability: f64, max_delay_us: i64) -> Option<i64> {
         self.random.random_bool(probability).then(|| self.random.random_range(0..=max_delay_us))
+    }
+
+    /// Without a fraction it draws nothing, so that the key does not change the schedule of a workload without it.
+    fn draw_priority(&mut self) -> Priority {
+        let fraction = self.workload.load.high_priority_fraction;
+        if fraction > 0.0 && self.random.random_bool(fraction) { Priority::High } else { Priority::Normal }
     }
 
     fn draw_redundant(&mut self, first_region_index: usize) -> Option<RedundantTrigger> {
@@ -175,6 +184,7 @@ impl Iterator for Schedule<'_> {
             retry_delay_us: self.draw_delay(self.workload.load.retry_fraction, MAX_RETRY_DELAY_US),
             repin_delay_us: self.draw_delay(self.workload.load.repin_fraction, MAX_REPIN_DELAY_US),
             redundant: self.draw_redundant(region_index),
+            priority: self.draw_priority(),
         })
     }
 }
@@ -195,6 +205,7 @@ pub fn draw_preloaded_triggers(workload: &Workload, grid: SlotGrid) -> Vec<Trigg
         retry_delay_us: None,
         repin_delay_us: None,
         redundant: None,
+        priority: Priority::Normal,
     };
     indexes.into_iter().map(draw_trigger).collect()
 }
@@ -269,10 +280,11 @@ mod tests {
         let triggers = collect_triggers(&parse_workload(
             "[load]\nregions = { us-east = 0.7, ap-northeast = 0.3 }\naccount_count = 2\nzipf_exponent = 2\n\
              retry_fraction = 0.1\nrepin_fraction = 0.2\nredundant_fraction = 0.5\nredundant_skew_fraction = 0.3\n\
-             [[phase]]\nrate = 10000",
+             high_priority_fraction = 0.05\n[[phase]]\nrate = 10000",
         ));
         assert_share(&triggers, 0.3, |trigger| trigger.region_index == 2);
         assert_share(&triggers, 0.3, |trigger| trigger.kind == ActionKind::Rebalance);
+        assert_share(&triggers, 0.05, |trigger| trigger.priority == Priority::High);
         assert_share(&triggers, 0.8, |trigger| trigger.account_index == 0);
         assert_share(&triggers, 0.1, |trigger| trigger.retry_delay_us.is_some());
         assert_share(&triggers, 0.1, |trigger| trigger.repin_delay_us.is_some_and(|delay_us| delay_us > 2_500_000));

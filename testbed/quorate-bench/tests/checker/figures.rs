@@ -8,6 +8,19 @@ use quorate_types::RefusalReason;
 use crate::scenario::*;
 
 #[test]
+fn misses_are_counted_by_priority() {
+    let mut scenario = Scenario::new();
+    let create_high =
+        |number| Attempt { priority: quorate_types::Priority::High, ..create_trigger(number, US_EAST, 1000.0) };
+    scenario.add_landing(create_high(0), EU_CENTRAL_1, 1042.0);
+    scenario.attempts.extend([create_high(1), create_trigger(2, US_EAST, 1000.0), create_trigger(3, US_EAST, 1000.0)]);
+    let report = scenario.assert_violations(&[]);
+    assert_eq!((report.high_priority_intent_count, report.high_priority_missed_count), (2, 1));
+    let counts = report.priorities.iter().map(|(name, priority)| (*name, priority.missed_count));
+    assert_eq!(Vec::from_iter(counts), [("high", 1), ("normal", 2)]);
+}
+
+#[test]
 fn counts_are_consistent_and_leave_out_the_warm_up() {
     let mut scenario = Scenario::new();
     scenario.add_landing(create_trigger(0, US_EAST, -500.0), US_EAST_1, -498.0);

@@ -55,7 +55,12 @@ pub fn to_answer(arrival: &Arrival) -> Response {
 pub fn create_trigger(intent_number: u64, region_index: u8, time_ms: f64) -> Attempt {
     let pinned_slot = (ORIGIN_SLOT as f64 + time_ms / 400.0).floor() as Slot;
     Attempt {
-        content: RequestContent { kind: ActionKind::ALL[intent_number as usize % 3], account_index: 7, pinned_slot },
+        content: RequestContent {
+            kind: ActionKind::ALL[intent_number as usize % 3],
+            account_index: 7,
+            pinned_slot,
+            has_tip: false,
+        },
         deadline_ms: (ORIGIN_MS + time_ms) as u64 + 300,
         lag_us: 20,
         response_delay_us: 5_000_000,
@@ -191,7 +196,7 @@ impl Scenario {
             clock_tolerance_ms: 0.0,
         };
         let expected = ExpectedTransactions::new(self.market.clone(), builder, 150, slot_end_times_us);
-        check_arrivals(&options, &expected, self.arrivals.iter().copied().map(Ok))
+        check_arrivals(&options, &expected, self.arrivals.chunks(2).map(|part| part.iter().copied().map(Ok)).collect())
     }
 
     pub fn check(&self) -> CheckReport {

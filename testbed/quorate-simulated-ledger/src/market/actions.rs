@@ -1,6 +1,9 @@
 //! Realistic actions for a load generator.
 
+use std::ops::RangeInclusive;
+
 use quorate_transaction::builtin::Swap;
+use quorate_transaction::programs::build_transfer_instruction;
 use quorate_transaction::{AccountMeta, Action, DEFAULT_STRATEGY_VERSION, TargetWeight};
 use quorate_types::Slot;
 
@@ -8,6 +11,8 @@ use crate::market::addresses::{Namespace, derive_address};
 use crate::market::random::{Sequence, Stream};
 use crate::market::traders::MICRO_DOLLARS;
 use crate::market::{AccountClass, Market};
+
+pub const TIP_LAMPORTS: RangeInclusive<u64> = 1_000..=10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ActionKind {
@@ -33,6 +38,24 @@ impl Market {
             ActionKind::Rebalance => self.generate_rebalance(account_index, values),
             ActionKind::Instructions => self.generate_swaps(account_index, slot, values),
         }
+    }
+
+    /// Returns the action of [`ActionKind::Instructions`], followed by a transfer of [`Self::get_tip_lamports`].
+    pub fn generate_tipped_action(&self, account_index: usize, slot: Slot) -> Action {
+        let mut action = self.generate_action(ActionKind::Instructions, account_index, slot);
+        let Action::Instructions { instructions, .. } = &mut action else { unreachable!("the kind has instructions") };
+        let class = AccountClass::Portfolio;
+        let owner = derive_address(Namespace::Owner(class), account_index);
+        let fee_vault = self.assets[self.choose_assets(class, account_index)[0]].asset.fee_vault;
+        let mut tip = build_transfer_instruction(owner, fee_vault, self.get_tip_lamports(account_index, slot));
+        // Like the swaps, it names no signer.
+        tip.accounts[0].is_signer = false;
+        instructions.push(tip);
+        action
+    }
+
+    pub fn get_tip_lamports(&self, account_index: usize, slot: Slot) -> u64 {
+        self.random.create_sequence(Stream::Tip, [account_index as u64, slot]).draw_value(TIP_LAMPORTS)
     }
 
     /// Each holding is 20% to 31% of its portfolio. Every target is outside that range, so all four assets are traded.

@@ -10,7 +10,7 @@ mod random;
 mod state;
 mod traders;
 
-pub use actions::ActionKind;
+pub use actions::{ActionKind, TIP_LAMPORTS};
 pub use addresses::{AccountClass, SAMPLE_POSITION_COUNT, get_lookup_table_address};
 pub use assets::{ASSET_COUNT, corrupt_prices};
 pub use state::Market;

@@ -14,6 +14,7 @@ pub(crate) enum Stream {
     AssetChoice,
     Balances,
     Action,
+    Tip,
 }
 
 #[derive(Clone, Copy, Debug)]

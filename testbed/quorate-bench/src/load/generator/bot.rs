@@ -100,12 +100,12 @@ impl Bot {
     }
 
     /// Sends `intent` without waiting, and returns the executor that gets it first.
-    pub fn fire_request(&self, attempt: Attempt, intent: Intent, first_executor: Option<usize>) -> Option<usize> {
+    pub fn fire_request(&self, attempt: Attempt, intent: &Intent, first_executor: Option<usize>) -> Option<usize> {
         let id = self.calls.begin_call(attempt);
         if let Some(http) = &self.http {
             return Some(http.fire_request(intent, first_executor, self.calls.clone(), id));
         }
-        match self.client.fire(&intent, FireOptions { context: id.0, first_endpoint: first_executor }) {
+        match self.client.fire(intent, FireOptions { context: id.0, first_endpoint: first_executor }) {
             Ok(fired) => fired.endpoint_index,
             Err(error) => {
                 self.calls.on_finish(id.0, &Err(error));

@@ -188,7 +188,8 @@ impl Run {
             let scheduled_at_us = self.generator.clock.get_time_us();
             let attempt = Attempt { purpose, scheduled_at_us, lag_us: 0, ..original };
             let bot = self.find_bot(attempt.region_index.into(), attempt.intent_number);
-            let response = bot.submit_request(attempt, &create_intent(&self.header, &self.market, &attempt)).await;
+            let intent = create_intent(&self.header, &self.market, &attempt, String::new());
+            let response = bot.submit_request(attempt, &intent).await;
             (!response.is_final()).then_some(original)
         };
         let progressed_at = std::cell::Cell::new(Instant::now());

@@ -10,7 +10,6 @@ use http::{HeaderValue, Request, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use quorate_client::{ClientOptions, Intent};
 use quorate_types::{Signature, Slot};
@@ -21,13 +20,14 @@ use tokio::sync::Semaphore;
 
 use super::bot::{CALL_TIMEOUT, convert_refusal};
 use super::call_table::{CallId, CallTable};
+use super::http_connector::BotConnector;
 use crate::load::history::{Response, SignaturePrefix};
 
 /// Further triggers of one bot are rejected while this many wait.
 const MAX_WAITING_COUNT: usize = 20_000;
 
 pub(super) struct HttpTransport {
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    client: Client<HttpsConnector<BotConnector>, Full<Bytes>>,
     /// By executor index.
     uris: Vec<Uri>,
     /// The executors in the bot's region, or all if it has none.
@@ -54,9 +54,7 @@ impl HttpTransport {
         let tls_builder =
             rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
         let tls_config = tls_builder.with_root_certificates(roots).with_no_client_auth();
-        let mut tcp_connector = HttpConnector::new();
-        tcp_connector.set_nodelay(true);
-        tcp_connector.enforce_http(false);
+        let tcp_connector = BotConnector::new(options)?;
         let builder = HttpsConnectorBuilder::new().with_tls_config(tls_config).https_or_http();
         let connector = match is_http2 {
             true => builder.enable_http2().wrap_connector(tcp_connector),
@@ -84,18 +82,17 @@ impl HttpTransport {
     /// Starts a task that finishes the call `id`, and returns the executor that gets the request first.
     pub fn fire_request(
         self: &Arc<Self>,
-        intent: Intent,
+        intent: &Intent,
         first_index: Option<usize>,
         calls: Arc<CallTable>,
         id: CallId,
     ) -> usize {
         let first_index = first_index.unwrap_or(self.local_indexes[(id.0 >> 8) as usize % self.local_indexes.len()]);
-        let transport = self.clone();
+        let (transport, body) = (self.clone(), Bytes::from(quorate_api::format_intent_json(intent).to_string()));
         self.runtime.spawn(async move {
             let Ok(_permit) = transport.waiting_permits.try_acquire() else {
                 return calls.finish_call(id, Response::Rejected, None);
             };
-            let body = Bytes::from(quorate_api::format_intent_json(&intent).to_string());
             let result = tokio::time::timeout(CALL_TIMEOUT, transport.post_with_failover(body, first_index)).await;
             let (response, executor_index) = result.unwrap_or((Response::Unanswered, None));
             calls.finish_call(id, response, executor_index);

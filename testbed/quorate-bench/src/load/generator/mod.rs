@@ -11,6 +11,7 @@ mod bot_thread;
 mod call_table;
 mod drain;
 mod http;
+mod http_connector;
 mod local_datagrams;
 mod local_link;
 mod pacer;
@@ -40,7 +41,7 @@ use crate::load::workload::Workload;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Triggers per second of one thread on shared CPUs. Fewer threads make larger batches and fewer wake-ups.
-const MAX_THREAD_RATE: f64 = 20_000.0;
+const MAX_THREAD_RATE: f64 = 50_000.0;
 /// Many bots send one trigger per message, over connections whose state has left the CPU's caches.
 const MAX_THREAD_BOT_COUNT: usize = 75;
 
@@ -97,6 +98,9 @@ impl Generator {
         let threads: Vec<_> =
             (0..choose_thread_count(workload, bot_count)?).map(BotThread::start).collect::<Result<_, _>>()?;
 
+        let connect_sockets = |_| local_datagrams::connect_sockets(direct_addresses.as_deref().unwrap_or_default());
+        let datagram_sockets = threads.iter().map(connect_sockets).collect::<Result<Vec<_>, _>>()?;
+
         let history = Arc::new(OnceLock::new());
         let (mut bots, mut bot_tokens) = (Vec::new(), bot_tokens.into_iter());
         for (region_index, config) in client_configs.iter().enumerate() {
@@ -111,11 +115,10 @@ impl Generator {
                     options.connector = direct_addresses.as_ref().map(|addresses| {
                         bot::create_connector(&workload.topology, region_index, addresses, timer.clone())
                     });
-                    if let Some(addresses) = &direct_addresses {
-                        let sender =
-                            local_datagrams::create_sender(&workload.topology, region_index, addresses, timer.clone());
-                        options.datagram_sender = Some(sender?);
-                    }
+                    let sockets = &datagram_sockets[thread_index];
+                    options.datagram_sender = direct_addresses.as_ref().map(|_| {
+                        local_datagrams::create_sender(&workload.topology, region_index, sockets, timer.clone())
+                    });
                     connecting.push(threads[thread_index].runtime.spawn(Bot::connect(
                         options,
                         protocol,

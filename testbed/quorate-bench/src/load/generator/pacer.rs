@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use quorate_client::Intent;
 use quorate_simulated_ledger::market::Market;
-use quorate_types::Slot;
+use quorate_types::{Priority, Slot};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -16,7 +16,8 @@ use super::bot::Bot;
 use super::bot_thread::PreciseTimer;
 use crate::load::clock::Clock;
 use crate::load::history::{Attempt, Header, Purpose, RequestContent};
-use crate::load::schedule::{Schedule, SlotGrid, Trigger, compute_stream_count, draw_preloaded_triggers};
+use crate::load::schedule::{Schedule, SlotGrid, Trigger, compute_stream_count, draw_preloaded_triggers, find_rate};
+use crate::load::workload::ActionKind;
 
 /// A pacer that is behind its schedule lets the bots send and receive after this many calls.
 const MAX_PASS_CALL_COUNT: usize = 512;
@@ -48,6 +49,8 @@ pub(super) struct Pacer {
     bots: Vec<Vec<Arc<Bot>>>,
     /// Retries, re-pins, redundant triggers and preloaded ids, by time, intent number and purpose.
     planned: BTreeMap<(i64, u64, Purpose), PlannedCall>,
+    /// The buffer of the next call's id.
+    intent_id: String,
     random: SmallRng,
     thread_index: usize,
     thread_count: usize,
@@ -65,6 +68,7 @@ impl Pacer {
             clock: run.generator.clock,
             bots: run.generator.bots.iter().map(select_bots).collect(),
             planned: BTreeMap::new(),
+            intent_id: String::new(),
             random: SmallRng::seed_from_u64(run.header.workload.seed.wrapping_add(thread_index as u64)),
             thread_index,
             thread_count: run.generator.threads.len(),
@@ -90,8 +94,10 @@ impl Pacer {
         let indexes = (thread_index..first_shared_index).step_by(thread_count).chain(first_shared_index..stream_count);
         let mut streams: Vec<_> = indexes.map(create_stream).collect();
         while let Some(due_at_us) = self.fire_due_calls(&mut streams) {
+            timer.set_rate(find_rate(workload, grid, due_at_us - self.header.origin_us).0);
             timer.sleep_until(self.clock.to_instant(due_at_us)).await;
         }
+        timer.set_rate(0.0);
     }
 
     /// Returns the time of the next call, or `None` at the end of the schedule.
@@ -119,8 +125,15 @@ impl Pacer {
 
     fn create_call(&self, trigger: &Trigger, purpose: Purpose, delay_us: i64) -> PlannedCall {
         let scheduled_at_us = self.header.origin_us + trigger.time_us + delay_us;
+        let has_tip = self.header.workload.load.has_caps && trigger.kind == ActionKind::Instructions;
         let attempt = Attempt {
-            content: RequestContent { kind: trigger.kind, account_index: trigger.account_index, pinned_slot: 0 },
+            content: RequestContent {
+                kind: trigger.kind,
+                account_index: trigger.account_index,
+                pinned_slot: 0,
+                has_tip,
+            },
+            priority: trigger.priority,
             deadline_ms: (scheduled_at_us / 1000) as u64 + u64::from(self.header.workload.load.window_ms),
             ..Attempt::new(purpose, trigger.intent_number, trigger.region_index, scheduled_at_us)
         };
@@ -175,20 +188,23 @@ impl Pacer {
         let executor_count = self.header.workload.topology.get_executor_count();
         let first_executor =
             avoided_executor.map(|index| (index + self.random.random_range(1..executor_count)) % executor_count);
-        Some((
-            attempt.content.pinned_slot,
-            bot.fire_request(attempt, create_intent(&self.header, &self.market, &attempt), first_executor),
-        ))
+        let intent = create_intent(&self.header, &self.market, &attempt, std::mem::take(&mut self.intent_id));
+        let executor_index = bot.fire_request(attempt, &intent, first_executor);
+        self.intent_id = intent.intent_id;
+        Some((attempt.content.pinned_slot, executor_index))
     }
 }
 
-pub(super) fn create_intent(header: &Header, market: &Market, attempt: &Attempt) -> Intent {
+/// `intent_id` is a buffer to reuse.
+pub(super) fn create_intent(header: &Header, market: &Market, attempt: &Attempt, mut intent_id: String) -> Intent {
+    header.write_intent_id(attempt, &mut intent_id);
     let window_ms = header.workload.load.window_ms;
     let action = attempt.content.to_action(market);
     Intent {
         triggered_at_ms: Some(attempt.deadline_ms - u64::from(window_ms)),
         window_ms,
         pinned_slot: Some(attempt.content.pinned_slot),
-        ..Intent::new(header.to_intent_id(attempt), action)
+        priority: Some(attempt.priority).filter(|&priority| priority != Priority::Normal),
+        ..Intent::new(intent_id, action)
     }
 }

@@ -13,6 +13,8 @@ pub use reader::HistoryReader;
 pub use record::{Attempt, Purpose, RECORD_BYTES, Record, RequestContent, Response, SignaturePrefix};
 pub use writer::{HistorySender, HistoryWriter};
 
+use std::fmt::Write;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -20,6 +22,7 @@ use crate::load::workload::{KindShares, Workload};
 
 const MAGIC: &[u8; 8] = b"QRTHISTO";
 const FORMAT_VERSION: u32 = 1;
+const MAX_ID_BYTES: usize = 38;
 
 /// The description of a run. The generators of one run differ only in `region_name`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,9 +40,17 @@ pub struct Header {
 
 impl Header {
     pub fn to_intent_id(&self, attempt: &Attempt) -> String {
+        let mut intent_id = String::with_capacity(MAX_ID_BYTES);
+        self.write_intent_id(attempt, &mut intent_id);
+        intent_id
+    }
+
+    /// Replaces the content of `intent_id`.
+    pub fn write_intent_id(&self, attempt: &Attempt, intent_id: &mut String) {
+        intent_id.clear();
         match attempt.purpose {
-            Purpose::Preloaded => quorate_storage::to_preloaded_intent_id(attempt.intent_number),
-            _ => format!("load/{:x}/{:016x}", self.run_id, attempt.intent_number),
+            Purpose::Preloaded => intent_id.push_str(&quorate_storage::to_preloaded_intent_id(attempt.intent_number)),
+            _ => write!(intent_id, "load/{:x}/{:016x}", self.run_id, attempt.intent_number).expect("a string grows"),
         }
     }
 
@@ -60,6 +71,8 @@ impl Header {
             object["kind"] = KindShares::NAMES[attempt.content.kind as usize].into();
             object["account_index"] = attempt.content.account_index.into();
             object["pinned_slot"] = attempt.content.pinned_slot.into();
+            object["has_tip"] = attempt.content.has_tip.into();
+            object["priority"] = attempt.priority.to_name().into();
             object["deadline_ms"] = attempt.deadline_ms.into();
         }
         match attempt.response {

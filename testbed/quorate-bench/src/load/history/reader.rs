@@ -1,7 +1,7 @@
 //! Streams the records of a history file.
 
 use std::fs::File;
-use std::io::{BufReader, ErrorKind, Read};
+use std::io::{BufReader, ErrorKind, Read, Seek, SeekFrom, Take};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -22,6 +22,20 @@ impl HistoryReader {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open history {}", path.display()))?;
         Self::new(BufReader::with_capacity(1 << 20, file)).with_context(|| format!("history {}", path.display()))
+    }
+
+    /// Returns `part_count` readers of consecutive records, which together cover the file.
+    pub fn open_parts(path: &Path, part_count: u64) -> anyhow::Result<Vec<HistoryReader<Take<BufReader<File>>>>> {
+        let record_bytes = RECORD_BYTES as u64;
+        let open_part = |index| {
+            let Self { header, mut input, .. } = Self::open(path)?;
+            let records_offset = input.stream_position()?;
+            let record_count = (input.get_ref().metadata()?.len() - records_offset) / record_bytes;
+            let [start, end] = [index, index + 1].map(|index| record_count * index / part_count);
+            input.seek(SeekFrom::Start(records_offset + start * record_bytes))?;
+            Ok(HistoryReader { header, input: input.take((end - start) * record_bytes), record_index: start })
+        };
+        (0..part_count).map(open_part).collect()
     }
 }
 

@@ -4,7 +4,7 @@
 //! | offset | bytes | field of a call |
 //! | --- | --- | --- |
 //! | 0 | 1 | purpose: 1 trigger, 2 retry, 3 re-pin, 4 redundant, 5 preloaded, 6 resend, 7 reread, 8 a further answer to a hedged call |
-//! | 1 | 3 | region index; action kind (0 liquidation, 1 rebalance, 2 instructions); answering executor, or 255 |
+//! | 1 | 3 | region index; action kind (0 liquidation, 1 rebalance, 2 instructions), plus 64 for a tip and 128 for the priority `high`; answering executor, or 255 |
 //! | 4 | 2 | status: 1 submitted, 2 refused, 3 pending, 4 unknown, 5 rejected, 6 unanswered, 7 invalid; conflict flag or refusal reason |
 //! | 6 | 8 | intent number: the id is `load/RUN_ID/NUMBER` in hex, or `preloaded-NUMBER` |
 //! | 14 | 4, 6 | account index and pinned slot, which with the kind determine the action |
@@ -19,7 +19,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
 use quorate_simulated_ledger::market::Market;
 use quorate_transaction::Action;
-use quorate_types::{RefusalReason, Signature, Slot};
+use quorate_types::{Priority, RefusalReason, Signature, Slot};
 
 use crate::load::clock::ClockSample;
 use crate::load::workload::ActionKind;
@@ -29,6 +29,8 @@ const CHECKSUM_OFFSET: usize = RECORD_BYTES - 4;
 const SLOT_BYTES: usize = 6;
 const MILLISECOND_BYTES: usize = 6;
 const NO_EXECUTOR: u8 = u8::MAX;
+const TIP_FLAG: u8 = 64;
+const HIGH_PRIORITY_FLAG: u8 = 128;
 const CLOCK_SAMPLE_TAG: u8 = 0x80;
 const END_TAG: u8 = 0x81;
 
@@ -73,11 +75,21 @@ pub struct RequestContent {
     pub kind: ActionKind,
     pub account_index: u32,
     pub pinned_slot: Slot,
+    /// The action ends with a transfer. Only the kind `Instructions` can have one.
+    pub has_tip: bool,
 }
 
 impl RequestContent {
     pub fn to_action(self, market: &Market) -> Action {
-        market.generate_action(self.kind, self.account_index as usize, self.pinned_slot)
+        match self.has_tip {
+            true => market.generate_tipped_action(self.account_index as usize, self.pinned_slot),
+            false => market.generate_action(self.kind, self.account_index as usize, self.pinned_slot),
+        }
+    }
+
+    /// Returns the lamports that the action transfers.
+    pub fn get_tip_lamports(self, market: &Market) -> u64 {
+        if self.has_tip { market.get_tip_lamports(self.account_index as usize, self.pinned_slot) } else { 0 }
     }
 }
 
@@ -148,6 +160,8 @@ pub struct Attempt {
     /// The region of the client that made the call.
     pub region_index: u8,
     pub content: RequestContent,
+    /// `Normal` or `High`.
+    pub priority: Priority,
     pub deadline_ms: u64,
     pub scheduled_at_us: i64,
     /// From `scheduled_at_us` to the call.
@@ -166,7 +180,8 @@ impl Attempt {
             purpose,
             intent_number,
             region_index,
-            content: RequestContent { kind: ActionKind::Liquidation, account_index: 0, pinned_slot: 0 },
+            content: RequestContent { kind: ActionKind::Liquidation, account_index: 0, pinned_slot: 0, has_tip: false },
+            priority: Priority::Normal,
             deadline_ms: 0,
             scheduled_at_us,
             lag_us: 0,
@@ -249,7 +264,9 @@ fn encode_attempt(attempt: &Attempt, mut output: &mut [u8]) {
         Response::Invalid => (7, 0, 0, 0),
     };
     let executor_index = attempt.executor_index.unwrap_or(NO_EXECUTOR);
-    output.put_slice(&[attempt.purpose as u8, attempt.region_index, attempt.content.kind as u8]);
+    let flags = u8::from(attempt.content.has_tip) * TIP_FLAG
+        + u8::from(attempt.priority == Priority::High) * HIGH_PRIORITY_FLAG;
+    output.put_slice(&[attempt.purpose as u8, attempt.region_index, attempt.content.kind as u8 | flags]);
     output.put_slice(&[executor_index, status, detail]);
     output.put_u64_le(attempt.intent_number);
     output.put_u32_le(attempt.content.account_index);
@@ -266,10 +283,12 @@ fn decode_attempt(tag: u8, mut input: &[u8]) -> anyhow::Result<Attempt> {
     let purpose = Purpose::ALL.into_iter().find(|purpose| *purpose as u8 == tag);
     let purpose = purpose.with_context(|| format!("unknown record tag {tag}"))?;
     let [region_index, kind, executor_index, status, detail] = std::array::from_fn(|_| input.get_u8());
+    let priority = if kind & HIGH_PRIORITY_FLAG == 0 { Priority::Normal } else { Priority::High };
+    let (has_tip, kind) = (kind & TIP_FLAG != 0, kind & !(TIP_FLAG | HIGH_PRIORITY_FLAG));
     let kind = *ActionKind::ALL.get(usize::from(kind)).with_context(|| format!("unknown action kind {kind}"))?;
     let intent_number = input.get_u64_le();
     let content =
-        RequestContent { kind, account_index: input.get_u32_le(), pinned_slot: input.get_uint_le(SLOT_BYTES) };
+        RequestContent { kind, account_index: input.get_u32_le(), pinned_slot: input.get_uint_le(SLOT_BYTES), has_tip };
     let deadline_ms = input.get_uint_le(MILLISECOND_BYTES);
     let (scheduled_at_us, lag_us, response_delay_us) = (input.get_i64_le(), input.get_u32_le(), input.get_u32_le());
     let (signature, slot) = (SignaturePrefix(input.get_u64_le()), input.get_uint_le(SLOT_BYTES));
@@ -290,6 +309,7 @@ fn decode_attempt(tag: u8, mut input: &[u8]) -> anyhow::Result<Attempt> {
         intent_number,
         region_index,
         content,
+        priority,
         deadline_ms,
         scheduled_at_us,
         lag_us,

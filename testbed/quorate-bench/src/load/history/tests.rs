@@ -2,7 +2,7 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quorate_types::RefusalReason;
+use quorate_types::{Priority, RefusalReason};
 
 use super::*;
 use crate::load::clock::ClockSample;
@@ -12,7 +12,8 @@ const ATTEMPT: Attempt = Attempt {
     purpose: Purpose::Repin,
     intent_number: 0x0807_0605_0403_0201,
     region_index: 2,
-    content: RequestContent { kind: ActionKind::Rebalance, account_index: 0x11, pinned_slot: 0x1234 },
+    content: RequestContent { kind: ActionKind::Rebalance, account_index: 0x11, pinned_slot: 0x1234, has_tip: false },
+    priority: Priority::Normal,
     deadline_ms: 0x01a3_185c_5000,
     scheduled_at_us: 0x0006_6517_2898_8000,
     lag_us: 0x21,
@@ -67,6 +68,9 @@ fn file_round_trips_every_response() {
     ];
     let mut records: Vec<_> =
         responses.map(|response| Record::Attempt(Attempt { response, executor_index: None, ..ATTEMPT })).into();
+    let content = RequestContent { kind: ActionKind::Instructions, has_tip: true, ..ATTEMPT.content };
+    records
+        .extend([Attempt { content, ..ATTEMPT }, Attempt { priority: Priority::High, ..ATTEMPT }].map(Record::Attempt));
     records.push(Record::ClockSample(ClockSample { sent_at_us: 1, ledger_time_us: -2, received_at_us: 3 }));
     let bytes = write_history(&records);
     assert!(bytes.starts_with(b"QRTHISTO\x01\0\0\0"));

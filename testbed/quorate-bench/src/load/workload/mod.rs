@@ -55,6 +55,7 @@ pub struct Load {
     pub redundant_skew_fraction: f64,
     pub preloaded_intent_count: u64,
     pub has_caps: bool,
+    pub high_priority_fraction: f64,
 }
 
 impl Default for Load {
@@ -73,6 +74,7 @@ impl Default for Load {
             redundant_skew_fraction: 0.0,
             preloaded_intent_count: 0,
             has_caps: false,
+            high_priority_fraction: 0.0,
         }
     }
 }

@@ -35,6 +35,7 @@ impl Workload {
         check_range("load.repin_fraction", load.repin_fraction, FRACTION_RANGE)?;
         check_range("load.redundant_fraction", load.redundant_fraction, FRACTION_RANGE)?;
         check_range("load.redundant_skew_fraction", load.redundant_skew_fraction, FRACTION_RANGE)?;
+        check_range("load.high_priority_fraction", load.high_priority_fraction, FRACTION_RANGE)?;
         check_range("load.preloaded_intent_count", load.preloaded_intent_count, 0..=4_000_000_000)?;
         check_shares("load.kinds", KindShares::NAMES.into_iter().zip(load.kinds.to_array()))?;
         let Some(regions) = &load.regions else { return Ok(()) };
