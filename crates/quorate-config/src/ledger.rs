@@ -43,6 +43,9 @@ pub struct LedgerAddresses {
     pub submission_address: SocketAddr,
     /// TCP.
     pub feed_address: SocketAddr,
+    /// The largest IP packet to `submission_address`. Without it, each submission has a datagram of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mtu_bytes: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ fn run_ip(arguments: &str) {
 
 fn connect_to_ledger() -> SimulatedConnection {
     let address = LEDGER_ADDRESS.parse().unwrap();
-    SimulatedConnection::connect(LedgerAddresses { submission: address, feed: address }, 0, 0, TIMEOUT).unwrap()
+    SimulatedConnection::connect(LedgerAddresses { submission: address, feed: address }, 0, 0, TIMEOUT, 0).unwrap()
 }
 
 fn bind_ledger() -> UdpSocket {

@@ -65,6 +65,19 @@ fn batch_larger_than_one_system_call_arrives_as_single_datagrams() {
 }
 
 #[test]
+fn large_mtu_gives_datagrams_of_several_submissions_and_probes_of_that_size() {
+    let (_, socket, _) = connect_to_mock();
+    let address = socket.local_addr().unwrap();
+    let ledger =
+        RemoteLedger::connect_with_mtu(LedgerAddresses { submission: address, feed: address }, 2, 9000).unwrap();
+    let submissions: Vec<_> = (0..10).map(|tag| create_submission(tag, 1)).collect();
+    assert_eq!(ledger.send_transactions(&submissions, &|| 0).sent_count, 10);
+    ledger.send_probe();
+    let lengths = [(); 3].map(|()| socket.recv(&mut [0; 9000]).unwrap());
+    assert_eq!(lengths, [7, 3, 7].map(|count| count * SUBMISSION_BYTES));
+}
+
+#[test]
 fn pong_for_another_connection_is_ignored() {
     let (ledger, socket, _) = connect_to_mock();
     ledger.send_ping();
@@ -157,7 +170,7 @@ fn second_state_subscription_continues_the_first() {
             request
         })
     });
-    let connection = SimulatedConnection::connect(addresses, 0, 0, TIMEOUT).unwrap();
+    let connection = SimulatedConnection::connect(addresses, 0, 0, TIMEOUT, 0).unwrap();
     for slot in [7, 8] {
         let window = connection.subscribe_state().unwrap().messages.next().unwrap().unwrap();
         assert_eq!(window.get_newest_slot(), slot);

@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use crate::market::Market;
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
-use quorate_ledger::wire::Hello;
+use quorate_ledger::wire::{Datagram, Hello};
 use quorate_ledger::{DatagramSocket, LedgerAddresses};
 use quorate_scheduling::{Placement, place_thread};
 use tokio::net::TcpListener;
@@ -21,7 +21,7 @@ use crate::pipeline::block_times::BlockTimes;
 use crate::pipeline::body_writer::run_body_writer;
 use crate::pipeline::committer::{AbandonedBlock, Committer, VerdictCounts};
 use crate::pipeline::publisher::{Publication, Publisher};
-use crate::pipeline::receiver::Receiver;
+use crate::pipeline::receiver::{Receiver, answer_request};
 use crate::pipeline::verifier::{VerifiedDigests, run_verifier};
 use crate::pipeline::{BatchSender, MAX_QUEUED_BATCH_COUNT};
 use crate::recovery::{DirectoryLock, RecoveredLedger, recover_ledger};
@@ -142,7 +142,7 @@ impl Ledger {
             accepted_bodies,
         };
         ledger.spawn_thread("ledger-publish", Placement::Cpu(1), move || publisher.run(ended_slot_receiver))?;
-        ledger.spawn_thread("ledger-bodies", Placement::Cpu(1), move || {
+        ledger.spawn_thread("ledger-bodies", Placement::Any, move || {
             run_body_writer(body_writer, &history, body_receiver)
         })?;
         ledger.spawn_thread("ledger-commit", Placement::LastCpu, move || committer.run(verified_batches))?;
@@ -154,8 +154,12 @@ impl Ledger {
             })?;
         }
         let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
+        let receiver_ips = settings.receiver_ips.clone();
         ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {
-            Receiver::new(&socket, datagram_batch_sender, hello, &newest_slot).run(&is_stopping)
+            let get_hello = || Hello { newest_slot: newest_slot.load(Ordering::Acquire), ..hello };
+            let handle_request =
+                |datagram: Datagram<'_>, request: &_| answer_request(&socket, get_hello(), datagram, request);
+            Receiver::new(&socket, datagram_batch_sender, &handle_request, &receiver_ips).run(&is_stopping)
         })?;
 
         let _runtime_context = runtime_handle.enter();

@@ -1,6 +1,6 @@
 //! The settings of a ledger process.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub struct LedgerSettings {
     pub verifier_count: usize,
     /// A benchmark turns it off, and verifies them after its run: see `journal/ledger-verification.md`.
     pub verifies_signatures: bool,
+    /// The addresses of the [`crate::RemoteReceiver`]s. The ledger repeats none of their checks.
+    pub receiver_ips: Vec<IpAddr>,
 }
 
 /// Returns the number of the process's own CPUs, or else half of the machine's; between 1 and 12.
@@ -65,6 +67,7 @@ impl LedgerSettings {
             sync_interval: Duration::from_micros(DEFAULT_SYNC_INTERVAL_US),
             verifier_count: get_default_verifier_count(),
             verifies_signatures: true,
+            receiver_ips: Vec::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! `quorate ledger`: runs the simulated ledger.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -45,6 +45,9 @@ pub struct Arguments {
     /// With `false`, any signature is accepted, and only `quorate check` finds a wrong one.
     #[arg(long, default_value_t = true, action = clap::ArgAction::Set, overrides_with = "verify_signatures")]
     verify_signatures: bool,
+    /// The address of a `quorate ledger-receiver`, whose checks the ledger then believes. It may be repeated.
+    #[arg(long = "receiver-ip", value_name = "IP")]
+    receiver_ips: Vec<IpAddr>,
     #[command(flatten, next_help_heading = "Behavior of a real chain, fixed at creation")]
     chain: ChainOptions,
 }
@@ -64,6 +67,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         sync_interval: Duration::from_micros(arguments.sync_interval_us),
         verifier_count: arguments.verifier_count.unwrap_or_else(settings::get_default_verifier_count),
         verifies_signatures: arguments.verify_signatures,
+        receiver_ips: arguments.receiver_ips,
     };
     Ledger::start(&settings)?.run_until_signal()?;
     Ok(ExitCode::SUCCESS)

@@ -9,6 +9,7 @@ mod fault;
 mod heal;
 mod launch;
 mod ledger;
+mod ledger_receiver;
 mod random_workload;
 
 use std::process::ExitCode;
@@ -35,6 +36,8 @@ pub enum Command {
     Heal(heal::Arguments),
     /// Runs the simulated ledger.
     Ledger(ledger::Arguments),
+    /// Runs a submission port of the simulated ledger on another machine.
+    LedgerReceiver(ledger_receiver::Arguments),
     #[command(hide = true)]
     Emulator,
     #[command(hide = true)]
@@ -44,7 +47,10 @@ pub enum Command {
 impl Command {
     /// Returns whether the process carries load, and so should reserve its memory and file descriptors.
     pub fn is_under_load(&self) -> bool {
-        matches!(self, Self::Ledger(_) | Self::Emulator | Self::Bench(_) | Self::Demo(_) | Self::Load(_))
+        matches!(
+            self,
+            Self::Ledger(_) | Self::LedgerReceiver(_) | Self::Emulator | Self::Bench(_) | Self::Demo(_) | Self::Load(_)
+        )
     }
 
     pub fn run(self) -> anyhow::Result<ExitCode> {
@@ -60,6 +66,7 @@ impl Command {
             Self::Emulator => emulator::run(),
             Self::Launch(arguments) => launch::run(arguments),
             Self::Ledger(arguments) => ledger::run(arguments),
+            Self::LedgerReceiver(arguments) => ledger_receiver::run(&arguments),
         }
     }
 }

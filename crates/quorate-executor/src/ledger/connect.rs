@@ -17,7 +17,9 @@ pub fn connect_ledger(config: &ExecutorConfig) -> anyhow::Result<Box<dyn LedgerC
             let own_index = config.get_own_index();
             let round_trip_us = 2 * (config.topology.get_ledger_delay_ms(own_index) * 1000.0) as u64;
             let slot_duration = Duration::from_millis(config.settings.slot_ms);
-            let connection = SimulatedConnection::connect(addresses, own_index as u8, round_trip_us, slot_duration);
+            let mtu_bytes = ledger.mtu_bytes.unwrap_or(0);
+            let connection =
+                SimulatedConnection::connect(addresses, own_index as u8, round_trip_us, slot_duration, mtu_bytes);
             Ok(Box::new(connection.context("cannot open the ledger socket")?))
         }
         LedgerConfig::Solana(solana) => {

@@ -58,12 +58,14 @@ pub struct SimulatedConnection {
 }
 
 impl SimulatedConnection {
-    /// Opens a local socket; the ledger need not be running. `round_trip_us` is that of the topology.
+    /// Opens a local socket; the ledger need not be running. `round_trip_us` is that of the topology. See
+    /// [`RemoteLedger::connect_with_mtu`] for `mtu_bytes`.
     pub fn connect(
         addresses: LedgerAddresses,
         sender_index: u8,
         round_trip_us: u64,
         slot_duration: Duration,
+        mtu_bytes: u16,
     ) -> io::Result<Self> {
         if !is_send_atomic() {
             tracing::warn!(
@@ -82,7 +84,7 @@ impl SimulatedConnection {
             probe_reply: None,
         };
         Ok(Self {
-            ledger: RemoteLedger::connect(addresses, sender_index)?,
+            ledger: RemoteLedger::connect_with_mtu(addresses, sender_index, mtu_bytes)?,
             addresses,
             feed_timeout: FEED_TIMEOUT_SLOTS * slot_duration + FEED_TIMEOUT_MARGIN,
             created_at: now,

@@ -18,6 +18,8 @@ use crate::{Block, SendFailure, SendReport, StateMessage, Submission};
 
 /// The most submissions in one system call: generic segmentation offload (GSO) takes at most 65,507 bytes.
 const MAX_SEGMENT_COUNT: usize = 65_507 / SUBMISSION_BYTES;
+/// The headers of IPv6 and UDP.
+const PACKET_HEADER_BYTES: usize = 48;
 /// The kernel doubles it. A write fails beyond that, so copies wait in this machine's transmit queue for at most 4 ms
 /// at 1 Gbit/s, whatever `net.core.wmem_default` is.
 const SOCKET_SEND_BUFFER_BYTES: i32 = 256 << 10;
@@ -51,6 +53,8 @@ pub struct RemoteLedger {
     addresses: LedgerAddresses,
     sender_index: u8,
     socket: DatagramSocket,
+    /// A multiple of [`SUBMISSION_BYTES`].
+    datagram_bytes: usize,
     is_segmenting: AtomicBool,
     /// Only a change of it is logged.
     last_path_error: Mutex<Option<String>>,
@@ -68,14 +72,22 @@ impl RemoteLedger {
     /// Opens a local socket; the ledger need not be running or have a route. The arrival record names `sender_index` as
     /// the sender.
     pub fn connect(addresses: LedgerAddresses, sender_index: u8) -> io::Result<Self> {
+        Self::connect_with_mtu(addresses, sender_index, 0)
+    }
+
+    /// As [`Self::connect`]. A datagram holds as many submissions as fit an IP packet of `mtu_bytes`, and at least one.
+    pub fn connect_with_mtu(addresses: LedgerAddresses, sender_index: u8, mtu_bytes: u16) -> io::Result<Self> {
+        let payload_bytes = usize::from(mtu_bytes).saturating_sub(PACKET_HEADER_BYTES);
+        let datagram_bytes = (payload_bytes / SUBMISSION_BYTES).max(1) * SUBMISSION_BYTES;
         let socket = DatagramSocket::bind(get_wildcard_address(addresses.submission))?;
         socket.set_option(libc::SOL_SOCKET, libc::SO_SNDBUF, SOCKET_SEND_BUFFER_BYTES)?;
         // The kernel splits each write into datagrams of this size.
-        socket.set_option(libc::SOL_UDP, libc::UDP_SEGMENT, SUBMISSION_BYTES as i32)?;
+        socket.set_option(libc::SOL_UDP, libc::UDP_SEGMENT, datagram_bytes as i32)?;
         let ledger = Self {
             addresses,
             sender_index,
             socket,
+            datagram_bytes,
             is_segmenting: AtomicBool::new(true),
             last_path_error: Mutex::default(),
             receive_buffers: Mutex::default(),
@@ -160,7 +172,7 @@ impl RemoteLedger {
     }
 
     /// Changes to one fragmentable datagram per system call if `error` shows that the route cannot carry segments, as
-    /// over IPsec or below an MTU of 1,305. Returns whether it does.
+    /// over IPsec or with an MTU below their size. Returns whether it does.
     fn disable_segmentation(&self, error: &io::Error) -> bool {
         if !matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE)) {
             return false;
@@ -212,12 +224,15 @@ impl RemoteLedger {
         let _ = self.socket.get_socket().send(&bytes);
     }
 
-    /// Requests a [`LedgerReply::ProbeReply`] with a datagram of a submission's size.
+    /// Requests a [`LedgerReply::ProbeReply`] with a datagram of the largest size that holds submissions.
     pub fn send_probe(&self) {
         let mut bytes = Vec::new();
         // The nonce of another process's probe is then, almost surely, a time in the future.
         let nonce = self.ping_nonce.wrapping_add(self.created_at.elapsed().as_micros() as u64);
         Datagram::Probe { nonce }.encode(&mut bytes);
+        if self.is_segmenting.load(Ordering::Relaxed) {
+            bytes.resize(self.datagram_bytes, 0);
+        }
         if let Err(error) = self.socket.get_socket().send(&bytes) {
             self.disable_segmentation(&error);
         }

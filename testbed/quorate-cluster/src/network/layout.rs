@@ -46,7 +46,7 @@ impl NetworkLayout {
         let ledger_rpc_address = allocate()?;
         // A Solana validator takes the next port for its WebSocket.
         allocate()?;
-        let ledger = LedgerAddresses { submission_address: allocate()?, feed_address: allocate()? };
+        let ledger = LedgerAddresses { submission_address: allocate()?, feed_address: allocate()?, mtu_bytes: None };
         let mut allocate_executors = || {
             (0..topology.get_executor_count())
                 .map(|_| Ok(ExecutorAddresses { peer: allocate()?, catch_up: allocate()?, api: allocate()? }))
@@ -151,7 +151,7 @@ impl NetworkLayout {
         let feed_roles = [Subscriptions, Feed].map(create_role);
         let feed_address = self.add_stream_link(TrafficClass::Feed, self.ledger.feed_address, feed_roles)?;
         self.executors[executor].ledger =
-            LedgerAddresses { submission_address: link.relay_address, feed_address }.into();
+            LedgerAddresses { submission_address: link.relay_address, feed_address, mtu_bytes: None }.into();
         self.plan.ledger_links.push(link);
         Ok(())
     }

@@ -45,7 +45,7 @@ pub fn run_body_writer(mut writer: BodyWriter, history: &History, queue: Receive
                 let mut ranges = (bodies.first_ordinal..).zip(&bodies.byte_ranges);
                 ranges.try_for_each(|(ordinal, range)| writer.append_body(ordinal, &bodies.bytes[range.clone()]))
             }
-            Err(_) => writer.flush_chunk(),
+            Err(_) => writer.flush_chunks(),
         };
         if let Err(error) = result {
             log_warning(format!("{error:#}"));

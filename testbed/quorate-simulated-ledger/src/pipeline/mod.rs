@@ -46,6 +46,8 @@ pub struct BatchEntry {
     pub time: ArrivalTime,
     pub sender_index: u8,
     pub reply_target: ReplyTarget,
+    /// Present instead of the bytes if a remote receiver has checked them.
+    pub checked: Option<Box<CheckedSubmission>>,
 }
 
 /// Submissions that share one buffer.
@@ -69,11 +71,18 @@ impl Batch {
     pub fn push_submission(&mut self, bytes: &[u8], time: ArrivalTime, sender_index: u8, reply_target: ReplyTarget) {
         let byte_range = self.bytes.len()..self.bytes.len() + bytes.len();
         self.bytes.extend_from_slice(bytes);
-        self.entries.push(BatchEntry { byte_range, time, sender_index, reply_target });
+        self.entries.push(BatchEntry { byte_range, time, sender_index, reply_target, checked: None });
+    }
+
+    pub fn push_checked(&mut self, checked: CheckedSubmission, reply_target: ReplyTarget) {
+        let Arrival { arrived_at_ns, send_stall_us, sender_index, .. } = checked.arrival;
+        let (time, checked) = (ArrivalTime { arrived_at_ns, send_stall_us }, Some(Box::new(checked)));
+        self.entries.push(BatchEntry { byte_range: 0..0, time, sender_index, reply_target, checked });
     }
 }
 
 /// A submission after the checks that need no ledger state.
+#[derive(Clone)]
 pub struct CheckedSubmission {
     /// Holds the cause if `blockhash` is `None`. Otherwise the committer sets the verdict.
     pub arrival: Arrival,

@@ -65,6 +65,10 @@ fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Ve
     let mut queued_digests = HashSet::with_capacity(batch.entries.len());
     let mut strong_keys = Vec::new();
     for entry in &batch.entries {
+        if let Some(checked) = &entry.checked {
+            submissions.push(CheckedSubmission::clone(checked));
+            continue;
+        }
         let bytes = &batch.bytes[entry.byte_range.clone()];
         let digest = Digest::from_transaction(bytes);
         let mut arrival = Arrival {

@@ -61,7 +61,7 @@ impl Arrival {
     /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
     /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), intent key (16), reference slot (6),
     /// fee (8), number of cosigners (1) and their addresses (32 each), the epoch record, and the send stall (4).
-    pub(super) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
         let has_fee_payer = self.fee_payer != *previous_fee_payer;
         output.put_u8(
             u8::from(has_fee_payer) * FEE_PAYER_FLAG
@@ -102,7 +102,7 @@ impl Arrival {
         }
     }
 
-    pub(super) fn decode(input: &mut &[u8], previous_fee_payer: &Address) -> Result<Self, DecodeError> {
+    pub(crate) fn decode(input: &mut &[u8], previous_fee_payer: &Address) -> Result<Self, DecodeError> {
         let flags = input.try_get_u8()?;
         Ok(Self {
             sender_index: input.try_get_u8()?,

@@ -22,9 +22,11 @@ const DIRECTORY_NAME: &str = "bodies";
 /// The smallest limit other than zero.
 pub const MIN_BODY_LIMIT_BYTES: u64 = 4 << 20;
 const MAX_SEGMENT_BYTES: u64 = 32 << 20;
-/// The uncompressed size at which a chunk is written.
+/// The uncompressed size at which a chunk is full.
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_CHUNK_BYTES: usize = CHUNK_BYTES + 2 + MAX_TRANSACTION_BYTES;
+/// One thread compresses about 400,000 bodies per second, and waits for the disk in between.
+const PARALLEL_CHUNK_COUNT: usize = 4;
 const HEADER_BYTES: usize = 16;
 /// The alignment that `O_DIRECT` requires.
 const ALIGNMENT_BYTES: usize = 4096;
@@ -50,6 +52,37 @@ fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
     Ok(ordinals)
 }
 
+/// Bodies with consecutive ordinals.
+struct Chunk {
+    ordinals: Range<u64>,
+    bodies: Vec<u8>,
+    compressor: zstd::bulk::Compressor<'static>,
+    output: Vec<u8>,
+}
+
+impl Chunk {
+    fn new() -> io::Result<Self> {
+        Ok(Self {
+            ordinals: 0..0,
+            bodies: Vec::with_capacity(MAX_CHUNK_BYTES),
+            compressor: zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?,
+            output: vec![0; zstd::compress_bound(MAX_CHUNK_BYTES) + 3 * ALIGNMENT_BYTES],
+        })
+    }
+
+    /// Returns the first ordinal, and the aligned bytes to write.
+    fn compress(&mut self) -> io::Result<(u64, &[u8])> {
+        let start = self.output.as_ptr().align_offset(ALIGNMENT_BYTES);
+        let (mut header, payload) = self.output[start..].split_at_mut(HEADER_BYTES);
+        let compressed_length = self.compressor.compress_to_buffer(&self.bodies, payload)?;
+        header.put_u64_le(self.ordinals.start);
+        header.put_u32_le((self.ordinals.end - self.ordinals.start) as u32);
+        header.put_u32_le(compressed_length as u32);
+        let length = (HEADER_BYTES + compressed_length).next_multiple_of(ALIGNMENT_BYTES);
+        Ok((self.ordinals.start, &self.output[start..start + length]))
+    }
+}
+
 /// Writes with `O_DIRECT`, so that bodies reach the disk in small, even steps instead of in writeback bursts.
 pub struct BodyWriter {
     directory: PathBuf,
@@ -57,10 +90,10 @@ pub struct BodyWriter {
     /// The first ordinal and the size of each segment, oldest first. The open one counts with its full size.
     segments: VecDeque<(u64, u64)>,
     open_segment: Option<(File, u64)>,
-    chunk: Vec<u8>,
-    chunk_ordinals: Range<u64>,
-    compressor: zstd::bulk::Compressor<'static>,
-    output: Vec<u8>,
+    chunks: Vec<Chunk>,
+    /// How many of `chunks` hold bodies.
+    chunk_count: usize,
+    flushed_count: u64,
 }
 
 impl BodyWriter {
@@ -77,10 +110,9 @@ impl BodyWriter {
             limit_bytes,
             segments,
             open_segment: None,
-            chunk: Vec::with_capacity(MAX_CHUNK_BYTES),
-            chunk_ordinals: next_ordinal..next_ordinal,
-            compressor: zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?,
-            output: vec![0; zstd::compress_bound(MAX_CHUNK_BYTES) + 3 * ALIGNMENT_BYTES],
+            chunks: (0..PARALLEL_CHUNK_COUNT).map(|_| Chunk::new()).collect::<io::Result<_>>()?,
+            chunk_count: 0,
+            flushed_count: next_ordinal,
         };
         while let Some(path) = writer.evict_segment(0) {
             fs::remove_file(path)?;
@@ -90,48 +122,63 @@ impl BodyWriter {
 
     /// Buffers a body. Ordinals ascend, and may have gaps.
     pub fn append_body(&mut self, ordinal: u64, bytes: &[u8]) -> Result<()> {
-        if ordinal != self.chunk_ordinals.end {
-            self.flush_chunk()?;
-            self.chunk_ordinals.start = ordinal;
+        let is_open = |chunk: &Chunk| chunk.ordinals.end == ordinal && chunk.bodies.len() < CHUNK_BYTES;
+        let mut result = Ok(());
+        if !self.chunks[..self.chunk_count].last().is_some_and(is_open) {
+            if self.chunk_count == self.chunks.len() {
+                result = self.flush_chunks();
+            }
+            self.chunks[self.chunk_count].ordinals.start = ordinal;
+            self.chunk_count += 1;
         }
-        self.chunk.put_u16_le(bytes.len() as u16);
-        self.chunk.put_slice(bytes);
-        self.chunk_ordinals.end = ordinal + 1;
-        if self.chunk.len() >= CHUNK_BYTES { self.flush_chunk() } else { Ok(()) }
+        let chunk = &mut self.chunks[self.chunk_count - 1];
+        chunk.bodies.put_u16_le(bytes.len() as u16);
+        chunk.bodies.put_slice(bytes);
+        chunk.ordinals.end = ordinal + 1;
+        result
     }
 
     /// Returns the ordinal below which every body has been written or discarded.
     pub fn get_flushed_count(&self) -> u64 {
-        self.chunk_ordinals.start
+        self.flushed_count
     }
 
     pub fn has_buffered_bodies(&self) -> bool {
-        !self.chunk.is_empty()
+        self.chunk_count > 0
     }
 
     /// Writes the buffered bodies. After an error they are discarded.
-    pub fn flush_chunk(&mut self) -> Result<()> {
-        let result = if self.chunk.is_empty() || self.limit_bytes == 0 { Ok(()) } else { self.write_chunk() };
-        self.chunk.clear();
-        self.chunk_ordinals.start = self.chunk_ordinals.end;
+    pub fn flush_chunks(&mut self) -> Result<()> {
+        let mut chunks = std::mem::take(&mut self.chunks);
+        let filled = &mut chunks[..std::mem::take(&mut self.chunk_count)];
+        let result = if self.limit_bytes == 0 { Ok(()) } else { self.write_chunks(filled) };
+        for chunk in filled {
+            chunk.bodies.clear();
+            self.flushed_count = chunk.ordinals.end;
+        }
+        self.chunks = chunks;
         result.with_context(|| format!("cannot write to {}", self.directory.display()))
     }
 
-    fn write_chunk(&mut self) -> io::Result<()> {
-        let start = self.output.as_ptr().align_offset(ALIGNMENT_BYTES);
-        let (mut header, payload) = self.output[start..].split_at_mut(HEADER_BYTES);
-        let compressed_length = self.compressor.compress_to_buffer(&self.chunk, payload)?;
-        header.put_u64_le(self.chunk_ordinals.start);
-        header.put_u32_le((self.chunk_ordinals.end - self.chunk_ordinals.start) as u32);
-        header.put_u32_le(compressed_length as u32);
-        let length = (HEADER_BYTES + compressed_length).next_multiple_of(ALIGNMENT_BYTES);
+    /// Compresses each chunk but the first on a thread of its own, and writes them in order.
+    fn write_chunks(&mut self, chunks: &mut [Chunk]) -> io::Result<()> {
+        let Some((first, others)) = chunks.split_first_mut() else { return Ok(()) };
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter(others.iter_mut().map(|chunk| scope.spawn(|| chunk.compress())));
+            self.write_chunk(first.compress()?)?;
+            threads
+                .into_iter()
+                .try_for_each(|thread| self.write_chunk(thread.join().expect("compression does not panic")?))
+        })
+    }
 
+    fn write_chunk(&mut self, (first_ordinal, bytes): (u64, &[u8])) -> io::Result<()> {
         let (file, offset) = match self.open_segment.take() {
-            Some((file, offset)) if offset + length as u64 <= self.get_segment_bytes() => (file, offset),
-            _ => (self.create_segment()?, 0),
+            Some((file, offset)) if offset + bytes.len() as u64 <= self.get_segment_bytes() => (file, offset),
+            _ => (self.create_segment(first_ordinal)?, 0),
         };
-        file.write_all_at(&self.output[start..start + length], offset)?;
-        self.open_segment = Some((file, offset + length as u64));
+        file.write_all_at(bytes, offset)?;
+        self.open_segment = Some((file, offset + bytes.len() as u64));
         Ok(())
     }
 
@@ -139,8 +186,8 @@ impl BodyWriter {
         (self.limit_bytes / 8).min(MAX_SEGMENT_BYTES)
     }
 
-    fn create_segment(&mut self) -> io::Result<File> {
-        let (first_ordinal, segment_bytes) = (self.chunk_ordinals.start, self.get_segment_bytes());
+    fn create_segment(&mut self, first_ordinal: u64) -> io::Result<File> {
+        let segment_bytes = self.get_segment_bytes();
         let path = format_segment_path(&self.directory, first_ordinal);
         while let Some(evicted_path) = self.evict_segment(segment_bytes) {
             fs::rename(evicted_path, &path)?;

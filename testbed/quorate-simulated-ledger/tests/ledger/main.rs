@@ -3,6 +3,7 @@
 mod chain;
 mod disk_faults;
 mod fixture;
+mod receivers;
 mod restart;
 mod rpc;
 mod store;

@@ -97,6 +97,17 @@ fn old_transactions_are_found_and_paged_across_slots() {
     let fixture = fixture.restart(|settings| settings.slot_duration = Duration::from_millis(1));
     fixture.read_blocks(landings[5].1 + 300, landings[5].1 + 300);
 
+    let records = quorate_simulated_ledger::LedgerRecords::open(fixture.directory.path()).unwrap();
+    let arrivals = Vec::from_iter(records.read_arrivals().unwrap().map(Result::unwrap));
+    for part_count in [1, 7, 1000] {
+        let parts = records.read_arrival_parts(part_count).unwrap();
+        assert_eq!(
+            Vec::from_iter(parts.into_iter().flatten().map(Result::unwrap)),
+            arrivals,
+            "part_count={part_count}"
+        );
+    }
+
     let signatures: Vec<_> = landings.iter().map(|landing| &landing.0).collect();
     let get_statuses = |options| fixture.call_method("getSignatureStatuses", json!([signatures, options]));
     assert_eq!(get_statuses(json!({}))["result"]["value"], json!(vec![Value::Null; 6]));

@@ -57,7 +57,7 @@ fn files_match_golden_vectors() {
     assert_eq!(read_file("genesis.json"), expected_text.as_bytes());
 
     let mut bodies = BodyWriter::open(directory.path(), MIN_BODY_LIMIT_BYTES, 5).unwrap();
-    bodies.append_body(5, b"ab").and_then(|()| bodies.flush_chunk()).unwrap();
+    bodies.append_body(5, b"ab").and_then(|()| bodies.flush_chunks()).unwrap();
     let segment = read_file("bodies/00000000000000000005");
     assert_eq!(hex::encode(&segment[..29]), "0500000000000000010000000d00000028b52ffd200421000002006162");
     assert_eq!(segment.len(), 4096);
@@ -125,7 +125,7 @@ fn newest_bodies_are_kept_within_the_limit_across_restarts() {
         for ordinal in ordinals.filter(|ordinal| ordinal % 700 != 0) {
             writer.append_body(ordinal, &generate_body(ordinal)).unwrap();
         }
-        writer.flush_chunk().unwrap();
+        writer.flush_chunks().unwrap();
         let files = fs::read_dir(directory.path().join("bodies")).unwrap();
         assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= MIN_BODY_LIMIT_BYTES);
     }
@@ -144,7 +144,7 @@ fn damaged_segment_never_yields_a_wrong_body() {
     let directory = TempDir::new().unwrap();
     let mut writer = BodyWriter::open(directory.path(), MIN_BODY_LIMIT_BYTES, 0).unwrap();
     for ordinal in 0..4 {
-        writer.append_body(ordinal, &generate_body(ordinal)).and_then(|()| writer.flush_chunk()).unwrap();
+        writer.append_body(ordinal, &generate_body(ordinal)).and_then(|()| writer.flush_chunks()).unwrap();
     }
     let path = directory.path().join("bodies/00000000000000000000");
     let (content, mut rng) = (fs::read(&path).unwrap(), ChaCha8Rng::seed_from_u64(2));

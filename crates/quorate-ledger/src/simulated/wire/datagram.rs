@@ -8,6 +8,8 @@
 //! | 5 probe | nonce (8), zeros up to [`SUBMISSION_BYTES`] |
 //! | 6 probe reply | the probe's nonce (8), [`Hello`] |
 //! | 7 receipts | count (1), then per receipt: tag (16), verdict (7), block's timestamp (6) |
+//!
+//! On a path with a large MTU, one UDP datagram holds several submissions, and a probe is padded to the same size.
 
 use std::borrow::Cow;
 
@@ -152,6 +154,11 @@ impl<'a> Datagram<'a> {
             kind => Err(DecodeError::InvalidField { name: "kind", value: kind.into() }),
         }
     }
+}
+
+/// Returns the size of the parts of `datagram` that [`Datagram::decode`] takes one by one.
+pub fn get_part_bytes(datagram: &[u8]) -> usize {
+    if datagram.len().is_multiple_of(SUBMISSION_BYTES) { SUBMISSION_BYTES } else { datagram.len() }
 }
 
 /// Sets the send time of each encoded submission in `submissions`. `monotonic_ns` is a reading of `CLOCK_MONOTONIC`.

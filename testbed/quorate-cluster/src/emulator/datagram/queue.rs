@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use quorate_ledger::wire::get_part_bytes;
 use rand::rngs::SmallRng;
 
 use super::route::{Batch, Route, split_datagrams};
@@ -59,6 +60,9 @@ impl DatagramQueue {
     /// Admits the datagrams of one received message.
     pub fn admit(&mut self, route: &Arc<Route>, bytes: &[u8], segment_bytes: usize, arrival_ns: u64) -> io::Result<()> {
         let route = route.probe_route.as_ref().filter(|_| is_probe(bytes)).unwrap_or(route);
+        // Every submission is a packet of its own, because the emulated MTU holds only one.
+        let first_datagram = &bytes[..segment_bytes.min(bytes.len())];
+        let segment_bytes = if route.carries_submissions { get_part_bytes(first_datagram) } else { segment_bytes };
         let (path, conditions) = (&route.path, route.path.get_conditions());
         let datagrams = || split_datagrams(bytes, segment_bytes);
         let (packet_count, wire_bytes) = datagrams()

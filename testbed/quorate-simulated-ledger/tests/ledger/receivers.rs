@@ -1,0 +1,73 @@
+//! Large datagrams and remote receivers give the verdicts of the ledger's own port.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use quorate_ledger::{
+    LedgerAddresses, LedgerReply, RejectionCause, RemoteLedger, Submission, Verdict, get_unix_time_ns,
+};
+use quorate_simulated_ledger::{LedgerRecords, RemoteReceiver};
+
+use crate::fixture::*;
+
+/// Returns a client with large datagrams, behind a receiver that runs until the process ends.
+fn connect_through_receiver(fixture: &Fixture) -> RemoteLedger {
+    let addresses = fixture.ledger.get_addresses();
+    let receiver =
+        Arc::new(RemoteReceiver::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), addresses.submission).unwrap());
+    let submission = receiver.get_address().unwrap();
+    std::thread::spawn(move || receiver.run(2, &AtomicBool::new(false)));
+    RemoteLedger::connect_with_mtu(LedgerAddresses { submission, ..addresses }, SENDER_INDEX, 60_000).unwrap()
+}
+
+fn wait_for_probe_reply(client: &RemoteLedger) {
+    client.send_probe();
+    let mut replies = Vec::new();
+    client.receive_receipts(TIMEOUT, &mut |reply| replies.push(reply));
+    assert!(matches!(replies[..], [LedgerReply::ProbeReply { .. }]), "replies={replies:?}");
+}
+
+#[test]
+fn every_port_gives_the_same_verdicts_and_records() {
+    let fixture = Fixture::start(FROZEN_SLOT_MS);
+    let mut fixture = fixture.restart(|settings| settings.receiver_ips = vec![Ipv4Addr::LOCALHOST.into()]);
+    let direct_client = RemoteLedger::connect_with_mtu(fixture.ledger.get_addresses(), SENDER_INDEX, 9000).unwrap();
+    let clients = [connect_through_receiver(&fixture), connect_through_receiver(&fixture), direct_client];
+    let (valid, slot) =
+        (Vec::from_iter((0..100).map(|index| create_transaction(index, INITIAL_SLOT))), INITIAL_SLOT + 1);
+    let (mut forged, expired) = (valid[0].clone(), create_transaction(100, 1));
+    *forged.last_mut().unwrap() ^= 1;
+    let transactions = Vec::from_iter(valid.iter().map(Vec::as_slice).chain([&forged[..], &expired, b"garbage"]));
+    let rejections = [RejectionCause::InvalidSignature, RejectionCause::BlockhashNotFound, RejectionCause::Malformed];
+    let started_at_ns = get_unix_time_ns();
+    for (index, client) in clients.into_iter().enumerate() {
+        wait_for_probe_reply(&client);
+        fixture.client = client;
+        let landing = if index == 0 { Verdict::Accepted { slot } } else { Verdict::AlreadyProcessed { slot } };
+        let expected = [&[landing; 100][..], &rejections.map(Verdict::Rejected)].concat();
+        assert_eq!(fixture.submit_transactions(&transactions), expected, "client_index={index}");
+    }
+    let records = LedgerRecords::open(fixture.directory.path()).unwrap();
+    let arrivals = Vec::from_iter(records.read_arrivals().unwrap().map(Result::unwrap));
+    assert_eq!(arrivals.len(), 3 * transactions.len());
+    assert!(arrivals.iter().all(|arrival| (started_at_ns..get_unix_time_ns()).contains(&arrival.arrived_at_ns)));
+    for transaction in &valid {
+        let copies = arrivals
+            .iter()
+            .filter(|arrival| arrival.signature == get_signature(transaction) && arrival.reference_slot.is_some());
+        let fields = Vec::from_iter(
+            copies.map(|copy| (copy.digest, copy.fee_payer, copy.intent_key, copy.fee_lamports, copy.sender_index)),
+        );
+        assert_eq!(fields, [fields[2]; 3]);
+    }
+}
+
+#[test]
+fn ledger_ignores_the_checks_of_a_receiver_that_it_was_not_given() {
+    let fixture = Fixture::start(FROZEN_SLOT_MS);
+    let (client, transaction) = (connect_through_receiver(&fixture), create_transaction(0, INITIAL_SLOT));
+    client.send_transactions(&[Submission { tag: create_key(0), bytes: &transaction, deadline_us: 1 }], &|| 0);
+    (0..100).for_each(|_| wait_for_probe_reply(&client));
+    fixture.land_transaction(&transaction);
+}
