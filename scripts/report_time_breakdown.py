@@ -24,8 +24,14 @@ from typing import Any
 from report_thread_usage import list_descendants
 
 HISTORY_RECORD_BYTES = 64
-RECENT_RECORD_COUNT = 2000
-SAMPLE_INTERVAL_S = 0.02
+RECENT_RECORD_COUNT = 4000
+# Each explanation scans an executor's event log, so no more are requested than this per run.
+PHASE_SAMPLE_COUNT = 400
+# An executor serves four reads at once, and the benchmark needs one.
+PHASE_SAMPLER_COUNT = 3
+THREAD_SAMPLE_INTERVAL_S = 0.05
+# An event log holds about this much of a cascade, so a later explanation is empty.
+EXPLANATION_TIMEOUT_S = 0.4
 TRIGGER_PURPOSE = 1
 SUBMITTED_STATUS = 1
 THREAD_STATES = ("user", "kernel", "queue", "disk")
@@ -46,18 +52,21 @@ def read_history_header(path: Path) -> tuple[Any, int]:
 
 
 def choose_recent_trigger(path: Path, records_offset: int) -> bytes | None:
+    """Return the record of a landed trigger among the newest. In an overload, most records are rejections."""
     record_count = (path.stat().st_size - records_offset) // HISTORY_RECORD_BYTES
+    first_index = max(record_count - RECENT_RECORD_COUNT, 0)
     with path.open("rb") as file:
-        index = random.randrange(max(record_count - RECENT_RECORD_COUNT, 0), record_count)
-        file.seek(records_offset + index * HISTORY_RECORD_BYTES)
-        record = file.read(HISTORY_RECORD_BYTES)
-    return record if (record[0], record[4]) == (TRIGGER_PURPOSE, SUBMITTED_STATUS) else None
+        file.seek(records_offset + first_index * HISTORY_RECORD_BYTES)
+        records = file.read((record_count - first_index) * HISTORY_RECORD_BYTES)
+    offsets = range(0, len(records), HISTORY_RECORD_BYTES)
+    landed = [start for start in offsets if (records[start], records[start + 4]) == (TRIGGER_PURPOSE, SUBMITTED_STATUS)]
+    return records[random.choice(landed) :][:HISTORY_RECORD_BYTES] if landed else None
 
 
 def fetch_timeline(url: str, token: str) -> list[Any]:
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
     try:
-        with urllib.request.urlopen(request, timeout=1) as response:
+        with urllib.request.urlopen(request, timeout=EXPLANATION_TIMEOUT_S) as response:
             return list(json.load(response)["timeline"])
     except OSError:
         return []
@@ -133,19 +142,28 @@ def sample_run(bench_pid: int, directory: Path, start_s: float, end_s: float) ->
     before = {name: read_thread_times(executor["pid"]) for name, executor in executors.items()}
     phase_times: PhaseTimes = defaultdict(list)
     blocked_counts: Counter[tuple[str, str]] = Counter()
-    sample_count, started_s = 0, time.time()
-    with ThreadPoolExecutor(len(executors)) as pool:
-        while time.time() < header["origin_us"] / 1e6 + end_s:
+    sample_count, started_s, ends_s = 0, time.time(), header["origin_us"] / 1e6 + end_s
+
+    def sample_phases(index: int) -> None:
+        time.sleep(max(started_s + (ends_s - started_s) * index / PHASE_SAMPLE_COUNT - time.time(), 0))
+        if time.time() < ends_s and (record := choose_recent_trigger(history_path, records_offset)):
+            intent_id = f"load/{header['run_id']:x}/{int.from_bytes(record[6:14], 'little'):016x}"
+            urls = [f"{executor['http_url']}/v1/explanations/{intent_id}" for executor in executors.values()]
+            timelines = requests.map(lambda url: fetch_timeline(url, token), urls)
+            add_phase_times(phase_times, record, dict(zip(executors, timelines, strict=True)))
+
+    with (
+        ThreadPoolExecutor(PHASE_SAMPLER_COUNT * len(executors)) as requests,
+        ThreadPoolExecutor(PHASE_SAMPLER_COUNT) as samplers,
+    ):
+        results = samplers.map(sample_phases, range(PHASE_SAMPLE_COUNT))
+        while time.time() < ends_s:
             sample_count += 1
             for name, executor in executors.items():
                 threads = list_threads(executor["pid"])
                 blocked_counts.update((name, group) for group, _, fields in threads if fields[0] == "D")
-            if record := choose_recent_trigger(history_path, records_offset):
-                intent_id = f"load/{header['run_id']:x}/{int.from_bytes(record[6:14], 'little'):016x}"
-                urls = [f"{executor['http_url']}/v1/explanations/{intent_id}" for executor in executors.values()]
-                timelines = pool.map(lambda url: fetch_timeline(url, token), urls)
-                add_phase_times(phase_times, record, dict(zip(executors, timelines, strict=True)))
-            time.sleep(SAMPLE_INTERVAL_S)
+            time.sleep(THREAD_SAMPLE_INTERVAL_S)
+        list(results)
     lines, duration_s = format_phases(phase_times), time.time() - started_s
     lines.append(f"% of a CPU: {'/'.join(THREAD_STATES)}")
     for name, executor in executors.items():
