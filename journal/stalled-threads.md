@@ -74,7 +74,8 @@ The promise bounds the start of the send, and the checker took the kernel's time
 | **The monotonic time in each datagram, read inside the restartable sequence and before the deadline's clock** | It is independent of the load, of cluster time and of the deadline that the executor believes. |
 
 The emulator shares that clock and subtracts it from the kernel's timestamp. The margin stays at 2 ms. An executor that read the time before a queue
-would pass, so the checker also counts overlapping stalls: a thread is in one system call at a time. Without the emulator the checker still uses the arrival.
+would pass, so the checker also counts overlapping stalls: a thread is in one system call at a time. An independent tester (a model) noted that a wait between the check and the call would
+still pass, so stalls in over a tenth of the copies are no excuse either. Without the emulator the checker still uses the arrival.
 The bytes do leave late in such a stall, so `late_landing_count` and the misses still count them.
 
 Two more causes showed at a load average of 130. `quorate bench` asked `/readyz` once more after all executors were ready, and failed if one had turned

@@ -248,6 +248,7 @@ impl Intent<'_> {
             requested_at_us: requests.map(Observation::get_earliest_send_us).min().expect("the source equals itself"),
             deadline_us: deadline_us.expect("the source equals itself") + self.run.clock_tolerance_us,
         };
+        findings.stalled_calls.count_copy(arrival.send_stall_us);
         let is_landing = self.find_landing().is_some_and(|landing| std::ptr::eq(landing, arrival));
         findings.late_landing_count +=
             u64::from(is_landing && copy.is_late_arrival() && self.find_timed_trigger().is_some());

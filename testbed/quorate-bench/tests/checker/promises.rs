@@ -92,6 +92,19 @@ fn send_is_judged_by_the_start_of_its_system_call() {
 }
 
 #[test]
+fn stall_is_no_excuse_if_many_copies_have_one() {
+    for (stalled_count, expected) in [(1_200, &[][..]), (1_300, &[LateSend])] {
+        let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1042.0);
+        let copy = Arrival { verdict: Verdict::Declined, ..scenario.arrivals[0] };
+        scenario
+            .arrivals
+            .extend((0..2_000).map(|index| Arrival { send_stall_us: 600 * u32::from(index < stalled_count), ..copy }));
+        scenario.arrivals.push(Arrival { time_us: to_unix_us(1310.0), send_stall_us: 20_000, ..copy });
+        scenario.assert_violations(expected);
+    }
+}
+
+#[test]
 fn more_overlapping_stalls_than_threads_are_a_queue() {
     for (interval_ms, expected) in [(1.0, &[LateSend][..]), (50.0, &[])] {
         let mut scenario = Scenario::new();
