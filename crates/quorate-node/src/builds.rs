@@ -23,7 +23,7 @@ pub struct BuildBatch<W> {
 }
 
 impl<W> BuildBatch<W> {
-    /// `max_count` is at most [`MAX_BUILD_BATCH_COUNT`].
+    /// `max_count` is at most [`MAX_BUILD_BATCH_COUNT`]. Only the members of one batch of intents can exceed it.
     pub fn new(max_count: usize) -> Self {
         Self { builds: Vec::new(), max_count, inputs: Vec::new() }
     }
@@ -33,7 +33,7 @@ impl<W> BuildBatch<W> {
     }
 
     pub(super) fn count_free_lanes(&self) -> usize {
-        self.max_count - self.builds.len()
+        self.max_count.saturating_sub(self.builds.len())
     }
 
     pub(super) fn push(&mut self, shard_index: usize, id: BuildId, request: Request) {
@@ -73,14 +73,16 @@ impl<D: Driver> Node<D> {
         if batch.is_empty() {
             return;
         }
-        let requests: SmallVec<[_; MAX_BUILD_BATCH_COUNT]> = batch.builds.iter().map(|build| &build.request).collect();
-        let mut results = self.build_transactions(&requests).into_iter();
-        drop(requests);
+        let mut results = batch.builds.chunks(MAX_BUILD_BATCH_COUNT).flat_map(|builds| {
+            let requests: SmallVec<[_; MAX_BUILD_BATCH_COUNT]> = builds.iter().map(|build| &build.request).collect();
+            self.build_transactions(&requests)
+        });
         for builds in batch.builds.chunk_by(|left, right| left.shard_index == right.shard_index) {
             let ids = builds.iter().map(|build| build.id);
             batch.inputs.push(ShardInput::Builds(ids.zip(&mut results).collect()));
             self.driver.send_to_shard(builds[0].shard_index, &mut batch.inputs);
         }
+        drop(results);
         batch.builds.clear();
     }
 

@@ -7,7 +7,8 @@ use quorate_rules::{Epoch, RefusedRequest};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot};
 use quorate_voting::{BuildId, BuildResult, Event};
 use quorate_wire::{
-    Backup, CatchUpReply, Coverage, Delivery, Landing, Membership, Message, Reply, StopId, Ticket, UnfinishedIntent,
+    Backup, BatchMessage, CatchUpReply, Coverage, Delivery, Landing, Membership, Message, Reply, StopId, Ticket,
+    UnfinishedIntent,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -69,13 +70,14 @@ pub enum ShardInput<W> {
 }
 
 impl<W> ShardInput<W> {
-    /// Returns the key of the intent, if the input is for one that is probably new.
-    pub(super) fn find_new_key(&self) -> Option<IntentKey> {
+    /// Returns the requests of the input, whose intents are probably new.
+    pub(super) fn get_requests(&self) -> &[Request] {
         match self {
             Self::ClientRequest { request, .. } | Self::Message { message: Message::Request { request, .. }, .. } => {
-                Some(request.key)
+                std::slice::from_ref(request)
             }
-            _ => None,
+            Self::Message { message: Message::Batch(BatchMessage::Requests { members, .. }), .. } => members,
+            _ => &[],
         }
     }
 

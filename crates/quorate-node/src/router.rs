@@ -12,7 +12,7 @@ use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_spending::SpendingReporter;
 use quorate_types::{Backoff, ExecutorIndex, ExecutorSet, Slot};
-use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Reply, Ticket};
+use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, Message, NodeState, Reply, Ticket};
 
 use crate::admission::PathMonitor;
 use crate::epoch_records::RecordSender;
@@ -174,6 +174,14 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.apply_effects();
                 }
                 Frame::FeePayers(report) => self.tracker.handle_fee_payer_report(sender, &report),
+                Frame::Message(Message::Batch(batch)) => {
+                    let mut rest = Some(batch);
+                    while let Some(mut batch) = rest {
+                        rest = batch.split_by_shard(self.node.settings.shard_count);
+                        let (prefix, message) = (batch.get_prefix(0), Message::Batch(batch));
+                        self.shard_batches.push(prefix, ShardInput::Message { sender, message });
+                    }
+                }
                 Frame::Message(message) => {
                     self.shard_batches.push(message.get_prefix(), ShardInput::Message { sender, message });
                 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use quorate_membership::MAX_LEASE_US;
-use quorate_wire::{Message, StopId};
+use quorate_wire::{BatchMessage, Message, StopId};
 
 use crate::input::OperatorCommand;
 use crate::{Driver, Node, RouterInput};
@@ -78,7 +78,10 @@ impl<D: Driver> Node<D> {
 
     /// Returns whether the stop forbids sending `message`, because that could help an intent to land.
     pub(super) fn is_message_stopped(&self, message: &Message) -> bool {
-        matches!(message, Message::Request { .. } | Message::CompactVote { .. } | Message::Record { .. })
+        let is_batch_stopped =
+            matches!(message, Message::Batch(BatchMessage::Requests { .. } | BatchMessage::CompactVotes { .. }));
+        (is_batch_stopped
+            || matches!(message, Message::Request { .. } | Message::CompactVote { .. } | Message::Record { .. }))
             && self.driver.is_stopped()
     }
 }

@@ -50,6 +50,12 @@ impl<V: Copy + Eq> GrantTally<V> {
         entry.is_granted |= entry.authors.len() >= quorums.get_size();
     }
 
+    /// Turns the tally of a batch's representative into that of the member with `version` and the claim `number`.
+    pub fn replace_claim(&mut self, version: V, number: ClaimNumber) {
+        assert!(self.entries.len() <= 1, "a batch has a second claim");
+        self.entries.iter_mut().for_each(|entry| (entry.version, entry.number) = (version, number));
+    }
+
     /// Forgets the reservations of superseded incarnations.
     pub fn discard_authors(&mut self, authors: ExecutorSet) {
         self.entries.iter_mut().for_each(|entry| entry.authors = entry.authors - authors);

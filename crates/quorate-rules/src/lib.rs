@@ -7,6 +7,7 @@
 //! | What a certificate is | [`Tally::find_certificate`] |
 //! | Only certified bytes are sent, and only before the deadline | [`CertifiedTransaction`] |
 //! | When a claim on a cap is granted, and when a reservation is superseded | [`GrantTally`] |
+//! | When several intents may share one state | [`MemberSet`], [`MemberBinding`] |
 //! | When an intent can never land | [`Tally::has_refusal_proof`] |
 //! | When a refusal is final, and its value | [`MemberStates::find_step`], [`RefusalState::accept_proposal`] |
 //! | When an absent outcome proves nothing | [`StoreCoverage::is_outside_retention`] |
@@ -21,6 +22,7 @@
 //! The rules of the emergency stop are in `quorate-membership`.
 
 mod answer;
+mod batch;
 mod documents;
 mod epoch;
 mod fee_payers;
@@ -36,6 +38,7 @@ mod tally;
 mod unsynced;
 
 pub use answer::{IntentKind, StoreCoverage, is_answer_durable, is_intent_unknown};
+pub use batch::{MAX_MEMBER_COUNT, MemberBinding, MemberSet};
 pub use documents::{DocumentId, DocumentLineage};
 pub use epoch::{
     Endorsers, Epoch, EpochKnowledge, EpochNumber, EpochRecord, compute_max_pin_slot, compute_superseded_expiry_slot,

@@ -101,6 +101,12 @@ impl Record {
         self
     }
 
+    /// Turns the record of a batch's representative into that of the member with `version`.
+    pub fn replace_version(&mut self, version: Version) {
+        assert!(self.close.is_none(), "a batch has a close");
+        self.ballots.iter_mut().flatten().for_each(|vote| vote.version = version);
+    }
+
     pub fn get_max_expiry_slot(&self) -> Slot {
         let vote_expiries = self.ballots.iter().flatten().map(|vote| vote.version.expiry_slot);
         vote_expiries.chain(self.close.map(|close| close.max_expiry_slot)).max().unwrap_or(0)

@@ -1,7 +1,7 @@
 //! The two gates in front of the ledger: the certificate and the deadline.
 
 use bytes::Bytes;
-use quorate_types::{BuiltTransaction, IntentKey, Request, RequestHash};
+use quorate_types::{BuiltTransaction, IntentKey, Priority, Request, RequestHash};
 
 use crate::{Certificate, Version};
 
@@ -21,6 +21,7 @@ pub struct CertifiedTransaction {
     key: IntentKey,
     bytes: Bytes,
     last_send_us: u64,
+    priority: Priority,
 }
 
 impl CertifiedTransaction {
@@ -42,11 +43,23 @@ impl CertifiedTransaction {
             key: request.key,
             bytes: built.bytes.clone(),
             last_send_us,
+            priority: request.flags.priority,
         })
+    }
+
+    /// Returns the bytes of another member of the batch whose representative's bytes these are. The member has the same
+    /// votes for its own version, and no earlier deadline.
+    pub fn repeat_for_member(&self, request: &Request, built: &BuiltTransaction) -> Self {
+        assert!(self.last_send_us <= request.deadline_ms.saturating_mul(1000), "a batch outlasts key={}", request.key);
+        Self { key: request.key, bytes: built.bytes.clone(), ..*self }
     }
 
     pub fn get_key(&self) -> IntentKey {
         self.key
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        self.priority
     }
 
     pub fn get_bytes(&self) -> &[u8] {

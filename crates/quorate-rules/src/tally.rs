@@ -140,6 +140,12 @@ impl Tally {
         u8::try_from(index + 1).expect("an intent has fewer than 255 versions")
     }
 
+    /// Turns the tally of a batch's representative into that of the member with `version`.
+    pub fn replace_version(&mut self, version: Version) {
+        assert!(self.versions.len() <= 1 && self.closes.is_none(), "a batch has a second version or a close");
+        self.versions.fill(version);
+    }
+
     /// Forgets the record of a superseded incarnation.
     pub fn discard_record(&mut self, author: ExecutorIndex) {
         self.round_counts[author] = 0;

@@ -1,6 +1,6 @@
 //! The rule that a record is neither sent nor counted before its sync.
 
-use crate::Record;
+use crate::{Record, Version};
 
 /// Orders the log appends of one shard or tracker. It starts above zero and never decreases.
 pub type LogSequence = u64;
@@ -17,6 +17,11 @@ impl UnsyncedRecord {
 
     pub fn get_record(&self) -> Option<&Record> {
         self.0.as_ref().map(|(_, record)| record)
+    }
+
+    /// See [`Record::replace_version`].
+    pub fn replace_version(&mut self, version: Version) {
+        self.0.iter_mut().for_each(|(_, record)| record.replace_version(version));
     }
 
     pub fn take_synced_record(&mut self, synced_sequence: LogSequence) -> Option<Record> {

@@ -20,13 +20,14 @@ enum Stage {
     Restored,
 }
 
+#[derive(Clone)]
 struct Entry {
     reservation: Reservation,
     number: ClaimNumber,
     stage: Stage,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reservations {
     entries: SmallVec<[Entry; 1]>,
     total_count: u32,
@@ -68,9 +69,25 @@ impl Reservations {
     pub fn try_reserve(&mut self, accounts: &mut Accounts, reservation: Reservation, number: ClaimNumber) -> bool {
         let is_reserved = accounts.try_reserve(&reservation.claim, reservation.expiry_slot, self);
         if is_reserved {
-            self.add_entry(Entry { reservation, number, stage: Stage::Unsynced(self.total_count) });
+            self.add_reserved(reservation, number);
         }
         is_reserved
+    }
+
+    /// Keeps a reservation whose units the accounts have just reserved.
+    pub fn add_reserved(&mut self, reservation: Reservation, number: ClaimNumber) {
+        self.add_entry(Entry { reservation, number, stage: Stage::Unsynced(self.total_count) });
+    }
+
+    /// Given those of a batch's representative, returns the reservations of the member with the version `check` and the claim
+    /// `number`. `reservation` is the member's, which exists if the representative has one.
+    pub fn copy_for_member(&self, check: VoteCheck, number: ClaimNumber, reservation: Option<Reservation>) -> Self {
+        let mut tally = self.tally.clone();
+        tally.replace_claim(check, number);
+        let to_entry = |(entry, reservation): (&Entry, _)| Entry { reservation, number, stage: entry.stage };
+        let entries: SmallVec<_> = self.entries.iter().zip(reservation).map(to_entry).collect();
+        assert_eq!(entries.len(), self.entries.len(), "the members of a batch differ in their reservations");
+        Self { entries, tally, ..*self }
     }
 
     /// Blocks the units of a reservation from the log or from a source.

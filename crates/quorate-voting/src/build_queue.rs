@@ -1,4 +1,4 @@
-//! The intents that wait for a build, in the order of the last time at which the build is useful.
+//! The intents that wait for a build, by priority and then in the order of the last time at which the build is useful.
 //!
 //! An executor outside the quorum nearest to an intent's ingress queues the build as a backup, behind the needed ones.
 //! Under a backlog it *defers* its backups: it builds one only if the report of the landing is overdue. If the backlog
@@ -7,11 +7,13 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use quorate_types::Priority;
+
 use crate::MAX_BUILD_BATCH_COUNT;
 use crate::intent_index::IntentIndex;
 
 /// A backlog is a queue of this age and this length. A shorter one is old only because its thread has stalled.
-const MIN_BACKLOG_DELAY_US: u64 = 5_000;
+pub(super) const MIN_BACKLOG_DELAY_US: u64 = 5_000;
 const MIN_BACKLOG_LENGTH: usize = 32;
 /// Deferring removes the backlog that began it, so it lasts until the burst of the next price update would have come.
 const DEFERRAL_HOLD_US: u64 = 500_000;
@@ -28,30 +30,49 @@ pub(super) enum BuildRole {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct QueuedBuild {
-    due_us: u64,
-    queued_us: u64,
-    index: IntentIndex,
+pub(super) struct QueuedBuild {
+    pub due_us: u64,
+    pub queued_us: u64,
+    pub index: IntentIndex,
+    /// The members that the intent had when it entered the queue.
+    pub member_count: usize,
+    pub deadline_us: u64,
 }
+
+type Heap = BinaryHeap<Reverse<QueuedBuild>>;
 
 #[derive(Default)]
 pub(super) struct BuildQueue {
-    needed: BinaryHeap<Reverse<QueuedBuild>>,
-    backups: BinaryHeap<Reverse<QueuedBuild>>,
+    /// By role and priority.
+    heaps: [[Heap; Priority::COUNT]; 2],
+    /// The sum of the member counts.
+    length: usize,
     deferring_since_us: u64,
     deferring_until_us: u64,
 }
 
 impl BuildQueue {
-    pub fn push(&mut self, index: IntentIndex, role: BuildRole, queued_us: u64, due_us: u64) {
-        let heap = if role == BuildRole::Needed { &mut self.needed } else { &mut self.backups };
-        heap.push(Reverse(QueuedBuild { due_us, queued_us, index }));
+    pub fn push(&mut self, role: BuildRole, priority: Priority, build: QueuedBuild) {
+        self.length += build.member_count;
+        self.heaps[role as usize][priority.to_index()].push(Reverse(build));
     }
 
-    pub fn pop(&mut self) -> Option<IntentIndex> {
-        // `Reverse` makes the earlier entry the greater one, and an empty heap's `None` is the least.
-        let heap = if self.needed.peek() >= self.backups.peek() { &mut self.needed } else { &mut self.backups };
-        heap.pop().map(|build| build.0.index)
+    /// Returns the most urgent build of the highest priority. An expired one takes no time, and so precedes all others.
+    pub fn pop(&mut self, now_us: u64) -> Option<QueuedBuild> {
+        let heaps = self.heaps.iter_mut().flat_map(|heaps| heaps.iter_mut().zip(Priority::ALL));
+        // `Reverse` makes the earlier entry the greater one.
+        let get_order = |(heap, priority): &(&mut Heap, Priority)| {
+            heap.peek().map(|&build| (build.0.deadline_us <= now_us, *priority, build))
+        };
+        let Reverse(build) = heaps.max_by_key(get_order)?.0.pop()?;
+        self.length -= build.member_count;
+        Some(build)
+    }
+
+    /// Returns when the oldest of the next builds of each priority in `roles` entered the queue.
+    fn find_queued_us(&self, roles: &[BuildRole]) -> Option<u64> {
+        let heaps = roles.iter().flat_map(|&role| &self.heaps[role as usize]);
+        heaps.filter_map(Heap::peek).map(|build| build.0.queued_us).min()
     }
 
     /// Returns the time from which the queued builds justify a batch of their own.
@@ -63,14 +84,14 @@ impl BuildQueue {
             let delay_us = (due_us.saturating_sub(queued_us) / SLACK_PER_BATCH_DELAY).min(MAX_BATCH_DELAY_US);
             if queued_us < self.get_batching_end_us() { queued_us + delay_us } else { 0 }
         };
-        self.needed.iter().chain(&self.backups).map(compute_start_us).min()
+        self.heaps.iter().flatten().flatten().map(compute_start_us).min()
     }
 
     /// Starts to defer if this queue has a backlog, and continues while the fastest quorum has one.
     pub fn update_deferral(&mut self, now_us: u64, quorum_excess_us: u64) {
-        let is_old = |build: &Reverse<QueuedBuild>| now_us >= build.0.queued_us + MIN_BACKLOG_DELAY_US;
+        let is_old = |queued_us| now_us >= queued_us + MIN_BACKLOG_DELAY_US;
         let has_backlog = self.get_length() >= MIN_BACKLOG_LENGTH
-            && (self.needed.peek().is_some_and(is_old) || self.backups.peek().is_some_and(is_old));
+            && self.find_queued_us(&[BuildRole::Needed, BuildRole::Backup]).is_some_and(is_old);
         if has_backlog || self.is_deferring(now_us) && quorum_excess_us >= MIN_BACKLOG_DELAY_US {
             self.extend_deferral(now_us + DEFERRAL_HOLD_US);
         }
@@ -97,7 +118,7 @@ impl BuildQueue {
     }
 
     pub fn get_length(&self) -> usize {
-        self.needed.len() + self.backups.len()
+        self.length
     }
 
     /// Returns the delay of a queue that is long enough to be a backlog, and otherwise zero.
@@ -108,7 +129,9 @@ impl BuildQueue {
     /// Returns how long the next needed build has waited, unless it waits only for a full batch.
     pub fn get_delay_us(&self, now_us: u64) -> u64 {
         let is_due = || self.find_batch_time_us().is_some_and(|time_us| time_us <= now_us);
-        self.needed.peek().filter(|_| is_due()).map_or(0, |build| now_us.saturating_sub(build.0.queued_us))
+        self.find_queued_us(&[BuildRole::Needed])
+            .filter(|_| is_due())
+            .map_or(0, |queued_us| now_us.saturating_sub(queued_us))
     }
 }
 
@@ -118,12 +141,28 @@ mod tests {
 
     const NOW_US: u64 = 10_000_000;
 
+    fn create_build(index: usize, slack_us: u64) -> QueuedBuild {
+        let (index, due_us) = (IntentIndex::from_usize(index), NOW_US + slack_us);
+        QueuedBuild { due_us, queued_us: NOW_US, index, member_count: 1, deadline_us: due_us + 1_000 }
+    }
+
+    #[test]
+    fn priority_precedes_the_due_time_but_an_expired_build_leaves_first() {
+        let mut queue = BuildQueue::default();
+        let builds = [(Priority::Low, 0), (Priority::High, 9_000), (Priority::Normal, 5_000), (Priority::Low, 4_000)];
+        for (index, (priority, slack_us)) in builds.into_iter().enumerate().rev() {
+            queue.push(BuildRole::Needed, priority, create_build(index, slack_us));
+        }
+        let indexes = std::iter::from_fn(|| queue.pop(NOW_US + 1_000)).map(|build| build.index.to_usize());
+        assert_eq!(Vec::from_iter(indexes), [0, 1, 2, 3]);
+    }
+
     /// Returns a queue that had a backlog `ages_us` ago, with `build_count` new builds of `slack_us` each.
     fn create_queue(ages_us: &[u64], build_count: usize, slack_us: u64) -> BuildQueue {
         let mut queue = BuildQueue::default();
         ages_us.iter().for_each(|age_us| _ = queue.extend_deferral(NOW_US - age_us + DEFERRAL_HOLD_US));
         (0..build_count)
-            .for_each(|index| queue.push(IntentIndex::from_usize(index), BuildRole::Needed, NOW_US, NOW_US + slack_us));
+            .for_each(|index| queue.push(BuildRole::Needed, Priority::Normal, create_build(index, slack_us)));
         queue
     }
 

@@ -11,6 +11,7 @@ use crate::SharedQueries;
 use crate::build_result::BuildNumber;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every request is built, so a box would only add an allocation")]
+#[derive(Clone)]
 pub enum Build {
     /// It is not tried unless this executor chooses it for a vote, because another request has a signature.
     Withheld,
@@ -20,6 +21,7 @@ pub enum Build {
     Refused(RefusalReason),
 }
 
+#[derive(Clone)]
 pub struct Candidate {
     pub request: Request,
     pub request_hash: RequestHash,
@@ -51,6 +53,23 @@ impl Candidate {
             needs_build: true,
             running_build: None,
         }
+    }
+
+    pub fn compute_check(&self, built: &BuiltTransaction) -> VoteCheck {
+        VoteCheck::new(&Version::from_build(self.request_hash, built))
+    }
+
+    pub fn store_transaction(&mut self, built: BuiltTransaction) -> VoteCheck {
+        let check = self.compute_check(&built);
+        self.build = Build::Built(built, check);
+        check
+    }
+
+    /// Takes the request and the build of `member`, and keeps the state.
+    pub fn replace_member(&mut self, member: Self) {
+        let Self { is_shared, needs_build, running_build, .. } = *self;
+        let build = if let Build::Built(..) = self.build { member.build } else { self.build.clone() };
+        *self = Self { build, is_shared, needs_build, running_build, ..member };
     }
 
     /// Returns the build and its check if a cap applies to it.

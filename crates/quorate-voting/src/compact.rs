@@ -47,6 +47,10 @@ impl EarlyMessages {
         }
     }
 
+    pub fn has_prefix(&self, prefix: KeyPrefix) -> bool {
+        !self.by_prefix.is_empty() && self.by_prefix.contains_key(&prefix)
+    }
+
     pub fn take(&mut self, prefix: KeyPrefix) -> CompactMessages {
         self.by_prefix.remove(&prefix).unwrap_or_default()
     }

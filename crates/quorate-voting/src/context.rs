@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quorate_rules::{IntentKind, LogSequence, StoreCoverage, ViewId};
+use quorate_rules::{CertifiedTransaction, IntentKind, LogSequence, StoreCoverage, ViewId};
 use quorate_spending::Settlements;
 use quorate_types::{Backoff, BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
-use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, View};
+use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, TieBreaker, View};
 
+use crate::batch::Batch;
 use crate::build_queue::BuildQueue;
 use crate::confirmed::ConfirmedOutcomes;
 use crate::intent_index::IntentIndex;
@@ -61,6 +62,8 @@ pub(super) struct SharedState {
     pub build_queue: BuildQueue,
     /// Expired intents that wait for their turn to ask the peers for closes, and restored ones before their first step.
     pub termination_queue: VecDeque<IntentIndex>,
+    /// Batches whose next step is one that only a single intent can take.
+    pub dissolving_indexes: Vec<IntentIndex>,
     pub sync_waiters: VecDeque<(LogSequence, IntentIndex)>,
     /// Intents whose pinned slot has not arrived.
     pub slot_waiters: Vec<IntentIndex>,
@@ -94,6 +97,7 @@ impl SharedState {
             confirmed: ConfirmedOutcomes::default(),
             build_queue: BuildQueue::default(),
             termination_queue: VecDeque::new(),
+            dissolving_indexes: Vec::new(),
             sync_waiters: VecDeque::new(),
             slot_waiters: Vec::new(),
             block_waiters: BTreeMap::new(),
@@ -110,6 +114,9 @@ impl SharedState {
 pub(super) struct Header {
     pub key: IntentKey,
     pub kind: IntentKind,
+    /// The members for which the intent stands, if it stands for more than itself.
+    pub batch: Option<Box<Batch>>,
+    tie_breaker: TieBreaker,
     /// The earliest deadline known. `None` if only a query or an outcome has named the intent.
     pub deadline_ms: Option<u64>,
     pub timers: Timers,
@@ -122,9 +129,39 @@ pub(super) struct Header {
 }
 
 impl Header {
-    pub fn new(key: IntentKey) -> Self {
-        let (kind, timers) = Default::default();
-        Self { key, kind, deadline_ms: None, timers, is_dirty: false, awaited_slot: 0, retry_count: 0 }
+    pub fn new(key: IntentKey, tie_breaker: TieBreaker) -> Self {
+        let (kind, batch, timers) = Default::default();
+        Self {
+            key,
+            kind,
+            batch,
+            tie_breaker,
+            deadline_ms: None,
+            timers,
+            is_dirty: false,
+            awaited_slot: 0,
+            retry_count: 0,
+        }
+    }
+
+    /// Returns the header of a member that leaves this batch.
+    pub fn copy_for_key(&self, key: IntentKey) -> Self {
+        Self { key, batch: None, is_dirty: false, awaited_slot: 0, ..*self }
+    }
+
+    /// Makes the intent stand for the members of `batch`, of which it is the first.
+    pub fn set_batch(&mut self, batch: Box<Batch>) {
+        self.deadline_ms = batch.iter_deadlines_ms().min().or(self.deadline_ms);
+        self.batch = Some(batch).filter(|batch| batch.names.len() > 1);
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.batch.as_ref().map_or(1, |batch| batch.names.len())
+    }
+
+    /// Returns the keys of the batch's members but the representative.
+    pub fn iter_other_keys(&self) -> impl Iterator<Item = IntentKey> {
+        self.batch.iter().flat_map(|batch| &batch.names[1..]).map(|name| name.key)
     }
 
     /// Only some inputs name the kind, and the others leave it `Ordinary`.
@@ -142,9 +179,9 @@ impl Header {
         IntentTerms { key: self.key, kind: self.kind, deadline_ms: self.deadline_ms.unwrap_or(0) }
     }
 
-    /// Orders executors that are otherwise equal, differently for each intent. The key's first bytes select the shard.
+    /// Orders executors that are otherwise equal, differently for each intent or batch.
     pub fn get_tie_order(&self, index: ExecutorIndex) -> (u8, ExecutorIndex) {
-        (self.key.0[8 + index], index)
+        self.tie_breaker.get_order(index)
     }
 
     pub fn restart_backoff(&mut self) {
@@ -258,7 +295,7 @@ impl Context<'_> {
     }
 
     pub fn try_take_tokens(&mut self, count: usize, urgency: Urgency) -> bool {
-        self.shared.retries.try_take_tokens(self.now_us, count, urgency)
+        self.shared.retries.try_take_tokens(self.now_us, count * self.header.count_members(), urgency)
     }
 
     pub fn record_mismatch(&mut self, peers: ExecutorSet) {
@@ -283,8 +320,13 @@ impl Context<'_> {
     /// Appends `record`. The intent is advanced again when the record is synced.
     pub fn append_log(&mut self, record: LogRecord) -> LogSequence {
         let sequence = self.effects.log_sequence;
+        if let Some(batch) = &self.header.batch {
+            batch.repeat_log_record(&record, &mut self.effects.log_records);
+        }
         self.effects.log_records.push(record);
-        self.shared.sync_waiters.push_back((sequence, self.index));
+        if self.shared.sync_waiters.back() != Some(&(sequence, self.index)) {
+            self.shared.sync_waiters.push_back((sequence, self.index));
+        }
         sequence
     }
 
@@ -295,9 +337,28 @@ impl Context<'_> {
     }
 
     pub fn send_with_delivery(&mut self, receivers: ExecutorSet, message: Message, delivery: Delivery) {
-        if self.shared.is_active && !receivers.is_empty() {
-            self.effects.messages.push((receivers, message, delivery));
+        if !self.shared.is_active || receivers.is_empty() {
+            return;
         }
+        let mut push_message = |message| self.effects.messages.push((receivers, message, delivery));
+        let Some(batch) = &self.header.batch else { return push_message(message) };
+        match batch.abbreviate_message(&message, self.header.tie_breaker) {
+            Some(abbreviation) => push_message(Message::Batch(abbreviation)),
+            None => (0..batch.names.len()).for_each(|position| push_message(batch.repeat_message(&message, position))),
+        }
+    }
+
+    pub fn send_transaction(&mut self, transaction: CertifiedTransaction) {
+        self.effects.transactions.push(transaction.clone());
+        if let Some(batch) = &self.header.batch {
+            batch.repeat_transaction(&transaction, &mut self.effects.transactions);
+        }
+    }
+
+    /// Returns whether the intent is a batch. Its members then take their next steps as single intents, in the same pass.
+    pub fn try_dissolve_batch(&mut self) -> bool {
+        self.shared.dissolving_indexes.extend(self.header.batch.as_ref().map(|_| self.index));
+        self.header.batch.is_some()
     }
 
     pub fn broadcast_message(&mut self, message: Message) {
@@ -306,6 +367,9 @@ impl Context<'_> {
 
     pub fn report_event(&mut self, event: Event) {
         self.effects.events.push((self.header.key, event));
+        if let Some(batch) = &self.header.batch {
+            batch.repeat_event(event, &mut self.effects.events);
+        }
     }
 }
 

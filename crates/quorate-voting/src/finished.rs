@@ -5,10 +5,12 @@ use quorate_types::{BlockTime, Charge, Execution, ExecutorIndex, ExecutorSet, Ou
 use quorate_wire::{Delivery, LandingReport, LogRecord, Message, VoteCheck};
 use smallvec::smallvec;
 
+use crate::batch::FinishedMember;
 use crate::context::Context;
 use crate::voting::{Candidate, Voting};
 use crate::{Event, OutcomeSource};
 
+#[derive(Clone)]
 pub(super) struct Finished {
     pub outcome: Outcome,
     /// The outcome is durable once this sequence is synced.
@@ -80,6 +82,15 @@ impl Finished {
             finished.compare_record(context, voter, &voting.get_tally().get_record(voter));
         }
         finished
+    }
+
+    /// Returns the fields in which the members of a batch differ.
+    pub fn into_member(self) -> FinishedMember {
+        FinishedMember { outcome: self.outcome, own_version: self.own_version }
+    }
+
+    pub fn copy_for_member(&self, member: &FinishedMember) -> Self {
+        Self { outcome: member.outcome.clone(), own_version: member.own_version, ..*self }
     }
 
     /// Tells the peers of a receipt. That stops their backup copies, so it is as urgent as a vote.

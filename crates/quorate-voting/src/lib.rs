@@ -4,6 +4,7 @@
 //! whatever depends on a log record until the driver reports the record's sync. `quorate-rules` has the checks on which
 //! safety rests, so this crate affects only latency and liveness. `docs/protocol.md` has the argument.
 
+mod batch;
 mod build_queue;
 mod build_result;
 mod candidate;
@@ -28,5 +29,5 @@ mod voting;
 pub use build_result::{BuildResult, BuildResults, MAX_BUILD_BATCH_COUNT};
 pub use effects::{Effects, SharedQueries};
 pub use event::{Event, OutcomeSource};
-pub use shard::{BuildId, Shard};
+pub use shard::{BuildId, ClientRequest, Shard};
 pub use table::PREFETCH_BATCH_COUNT;

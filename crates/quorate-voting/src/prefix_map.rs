@@ -41,8 +41,8 @@ impl PrefixMap {
         entries.filter(move |entry| entry.0 == prefix).map(|entry| entry.1)
     }
 
-    pub fn iter_indexes(&self) -> impl Iterator<Item = IntentIndex> {
-        self.buckets.iter().flatten().map(|entry| entry.1)
+    pub fn iter_entries(&self) -> impl Iterator<Item = (KeyPrefix, IntentIndex)> {
+        self.buckets.iter().flatten().copied()
     }
 
     pub fn insert(&mut self, prefix: KeyPrefix, index: IntentIndex) {
@@ -93,6 +93,6 @@ mod tests {
             assert_eq!(map.iter_by_prefix(prefix).count(), expected_count, "step={step}");
         }
         assert!(expected.iter().all(|&(prefix, index)| map.iter_by_prefix(prefix).any(|found| found == index)));
-        assert_eq!(map.iter_indexes().count(), expected.len());
+        assert_eq!(map.iter_entries().count(), expected.len());
     }
 }

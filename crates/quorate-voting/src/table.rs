@@ -18,7 +18,7 @@ pub(super) struct Entry<W> {
 }
 
 pub(super) struct IntentTable<W> {
-    /// Hashes only the prefix, so that a compact message finds its intent.
+    /// Hashes only the prefix, so that a compact message finds its intent. Each member of a batch has an entry.
     indexes: PrefixMap,
     chunks: Vec<Box<[Option<Entry<W>>]>>,
     free_indexes: Vec<IntentIndex>,
@@ -50,30 +50,54 @@ impl<W> IntentTable<W> {
     }
 
     pub fn find_index(&self, key: IntentKey) -> Option<IntentIndex> {
-        self.iter_by_prefix(key.to_prefix()).find(|&index| self.get(index).is_some_and(|entry| entry.header.key == key))
+        let has_key = |Entry { header, .. }: &Entry<W>| {
+            header.key == key || header.batch.as_ref().is_some_and(|batch| batch.has_key(key))
+        };
+        self.iter_by_prefix(key.to_prefix()).find(|&index| self.get(index).is_some_and(has_key))
     }
 
     pub fn list_indexes(&self) -> Vec<IntentIndex> {
-        self.indexes.iter_indexes().collect()
+        let is_first =
+            |&(prefix, index): &_| self.get(index).is_some_and(|entry| entry.header.key.to_prefix() == prefix);
+        self.indexes.iter_entries().filter(is_first).map(|(_, index)| index).collect()
     }
 
-    pub fn insert(&mut self, key: IntentKey, intent: Intent<W>) -> IntentIndex {
+    pub fn insert(&mut self, entry: Entry<W>) -> IntentIndex {
         if self.free_indexes.is_empty() {
             let start = self.chunks.len() * CHUNK_LENGTH;
             self.free_indexes.extend((start..start + CHUNK_LENGTH).rev().map(IntentIndex::from_usize));
             self.chunks.push(std::iter::repeat_with(|| None).take(CHUNK_LENGTH).collect());
         }
-        let (index, prefix) = (self.free_indexes.pop().expect("a chunk was added"), key.to_prefix());
+        let (index, prefix) = (self.free_indexes.pop().expect("a chunk was added"), entry.header.key.to_prefix());
         self.indexes.insert(prefix, index);
         self.free_indexes.last().inspect(|next_index| prefetch_value(self.get_cell(**next_index)));
-        *self.get_cell_mut(index) = Some(Entry { header: Header::new(key), intent });
+        *self.get_cell_mut(index) = Some(entry);
+        index
+    }
+
+    /// Lets `key`, a further member of the batch at `index`, find it.
+    pub fn insert_member(&mut self, key: IntentKey, index: IntentIndex) {
+        self.indexes.insert(key.to_prefix(), index);
+    }
+
+    /// Inserts `entry`, whose members have left the batch at `old_index`.
+    pub fn insert_split(&mut self, old_index: IntentIndex, entry: Entry<W>) -> IntentIndex {
+        let other_keys = Vec::from_iter(entry.header.iter_other_keys());
+        self.indexes.remove(entry.header.key.to_prefix(), old_index);
+        let index = self.insert(entry);
+        for key in other_keys {
+            self.indexes.remove(key.to_prefix(), old_index);
+            self.insert_member(key, index);
+        }
         index
     }
 
     pub fn remove(&mut self, index: IntentIndex) {
-        let Some(prefix) = self.get(index).map(|entry| entry.header.key.to_prefix()) else { return };
-        *self.get_cell_mut(index) = None;
-        self.indexes.remove(prefix, index);
+        let cell = &mut self.chunks[index.to_usize() / CHUNK_LENGTH][index.to_usize() % CHUNK_LENGTH];
+        let Some(Entry { header, .. }) = cell else { return };
+        header.iter_other_keys().for_each(|key| self.indexes.prefetch_bucket(key.to_prefix()));
+        header.iter_other_keys().chain([header.key]).for_each(|key| self.indexes.remove(key.to_prefix(), index));
+        *cell = None;
         self.free_indexes.push(index);
     }
 

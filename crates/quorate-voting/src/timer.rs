@@ -40,6 +40,7 @@ const TIMER_COUNT: usize = Timer::Linger as usize + 1;
 const STOPPED: u64 = u64::MAX;
 
 /// The due time of each timer of one intent. A timer stays expired until it is set or stopped.
+#[derive(Clone, Copy)]
 pub(super) struct Timers([u64; TIMER_COUNT]);
 
 impl Default for Timers {

@@ -47,7 +47,7 @@ pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, PinReport, StopStatus};
 pub use log_record::LogRecord;
 pub use membership::Membership;
-pub use message::{CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag};
+pub use message::{BatchMessage, CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag, TieBreaker};
 pub use packet::PacketCodec;
 pub use persistent_state::{Coverage, InheritedDamage, PersistentState};
 use serde::Serialize;

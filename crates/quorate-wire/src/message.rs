@@ -1,11 +1,14 @@
 //! Messages between the shards of different executors.
 
+mod batch;
+
 use quorate_rules::{
     ClaimNumber, Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest, ViewId,
 };
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, RequestHash, Slot};
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::{BatchMessage, TieBreaker};
 use crate::{Claim, DecodeError, VoteCheck, check_range};
 
 /// Four bytes of a request's hash. They name the request to a receiver that has not built it.
@@ -58,7 +61,7 @@ pub struct CloseQuery {
     pub request: RefusedRequest,
 }
 
-/// A message about one intent. Any message may be lost, delayed, duplicated or reordered.
+/// A message about one intent, or a batch of those. Any message may be lost, delayed, duplicated or reordered.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement of the outcome.
@@ -116,11 +119,19 @@ pub enum Message {
     NoClaim { terms: IntentTerms, is_scarce: bool },
     /// The synced reservations of the sender, or with `author` those that it forwards.
     Reservations { key: IntentKey, author: Option<(ExecutorIndex, Incarnation)>, claims: Vec<(VoteCheck, ClaimNumber)> },
+    /// One of the messages above for each of several intents.
+    Batch(BatchMessage),
 }
 
 impl Message {
+    pub fn count_members(&self) -> usize {
+        if let Self::Batch(batch) = self { batch.count_members() } else { 1 }
+    }
+
+    /// For a batch, this is the first member's.
     pub fn get_prefix(&self) -> KeyPrefix {
         match self {
+            Self::Batch(batch) => batch.get_prefix(0),
             Self::Request { request, .. } => request.key.to_prefix(),
             Self::Outcome { outcome, .. } => outcome.key.to_prefix(),
             Self::OutcomeAcknowledgement { head } => head.0,
@@ -149,6 +160,7 @@ impl Message {
                 check_range("round_count", record.ballots.len(), MAX_ROUND_COUNT)
             }
             Self::Claim { claim, .. } => claim.validate(),
+            Self::Batch(batch) => batch.validate(),
             Self::Reservations { author, .. } => {
                 check_range("author", author.map_or(0, |(index, _)| index), executor_count - 1)
             }

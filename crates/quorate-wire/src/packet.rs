@@ -3,24 +3,31 @@
 //! | first byte | frame |
 //! | --- | --- |
 //! | `0x40` to `0x4f` | a request, as `request.rs` describes |
+//! | `0x7b` | a batch of requests: its tie breaker, a count byte, and the requests as if they began a packet |
 //! | `0x7d` | dictionary entries: the window's start and the first index (varints), a count byte, the addresses |
 //! | `0x7e` | the first entry of the receiver's dictionary that the sender lacks (varint) |
 //! | `0x80` and the excluded set | a compact vote in round 0 without a claim: its prefix and its check |
 //! | any other | a [`Frame`] in its general encoding |
 
-use quorate_rules::Incarnations;
-use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_rules::{Incarnations, MAX_MEMBER_COUNT};
+use quorate_types::{ExecutorIndex, ExecutorSet, Request};
 
 use crate::dictionary::{Address, Dictionary, EntryIndex, Replica, Replication};
 use crate::request::{IndexedRequest, LAST_REQUEST_TAG, REQUEST_TAG, RequestContext, decode_request};
 use crate::{
-    ClusterVersion, DecodeError, Delivery, Frame, HeaderCodec, Message, Priority, decode_frame, decode_value,
-    encode_value, take_bytes,
+    BatchMessage, ClusterVersion, DecodeError, Delivery, Frame, HeaderCodec, Message, Priority, TieBreaker,
+    check_range, decode_frame, decode_value, encode_value, take_bytes,
 };
 
+const REQUESTS_TAG: u8 = 0x7b;
 const DEFINITIONS_TAG: u8 = 0x7d;
 const ACKNOWLEDGEMENT_TAG: u8 = 0x7e;
 const VOTE_TAG: u8 = 0x80;
+
+/// With a header, a frame of this length fits a fragmented packet. A longer batch is sent in parts.
+const MAX_BATCH_FRAME_BYTES: usize = 7_900;
+/// The receivers whose acknowledgements of the dictionary are this close share one encoding of a batch of requests.
+const MAX_SHARED_ENTRY_LAG: EntryIndex = 512;
 
 const PRIORITIES: [Priority; 3] = [Priority::Heartbeat, Priority::Live, Priority::Repair];
 
@@ -98,6 +105,60 @@ impl PacketCodec {
         frame: &Frame,
         delivery: Delivery,
         mut send: impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
+        let Frame::Message(Message::Batch(batch)) = frame else {
+            return self.push_single_frame(receivers, frame, delivery, &mut send);
+        };
+        let is_sent = match batch {
+            BatchMessage::Requests { is_ingress, tie_breaker, members } => {
+                self.try_push_requests(receivers, (members, *is_ingress, *tie_breaker), delivery, &mut send)
+            }
+            _ => {
+                self.frame_bytes.clear();
+                frame.encode(&mut self.frame_bytes);
+                let fits = self.frame_bytes.len() <= MAX_BATCH_FRAME_BYTES;
+                receivers
+                    .iter()
+                    .filter(|_| fits)
+                    .for_each(|receiver| self.append_frame_bytes(receiver, delivery, &mut send));
+                fits
+            }
+        };
+        for position in (0..batch.count_members()).filter(|_| !is_sent) {
+            self.push_single_frame(receivers, &Frame::Message(batch.expand_message(position)), delivery, &mut send);
+        }
+    }
+
+    /// Returns false, and sends nothing, if the body of a request is malformed.
+    fn try_push_requests(
+        &mut self,
+        mut receivers: ExecutorSet,
+        (requests, is_ingress, tie_breaker): (&[Request], bool, TieBreaker),
+        delivery: Delivery,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) -> bool {
+        let indexed = requests.iter().map(|request| IndexedRequest::new(request, is_ingress, &mut self.dictionary));
+        let Some(requests) = indexed.collect::<Option<Vec<_>>>() else { return false };
+        let get_index = |links: &[Link], receiver: ExecutorIndex| links[receiver].replication.acknowledged_index;
+        while let Some(base_index) = receivers.iter().map(|receiver| get_index(&self.links, receiver)).min() {
+            let sharing =
+                receivers.filter(|receiver| get_index(&self.links, receiver) <= base_index + MAX_SHARED_ENTRY_LAG);
+            receivers = receivers - sharing;
+            let mut unsent = &requests[..];
+            while !unsent.is_empty() {
+                unsent = &unsent[encode_requests(unsent, tie_breaker, base_index, &mut self.frame_bytes)..];
+                sharing.iter().for_each(|receiver| self.append_frame_bytes(receiver, delivery, send));
+            }
+        }
+        true
+    }
+
+    fn push_single_frame(
+        &mut self,
+        receivers: ExecutorSet,
+        frame: &Frame,
+        delivery: Delivery,
+        mut send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
     ) {
         if let Frame::Message(Message::Request { request, is_ingress }) = frame
             && let Some(request) = IndexedRequest::new(request, *is_ingress, &mut self.dictionary)
@@ -211,7 +272,12 @@ impl PacketCodec {
                     }));
                 }
                 REQUEST_TAG..=LAST_REQUEST_TAG => {
-                    frames.extend(decode_request(*tag, input, &mut context, replica.as_deref())?.map(Frame::Message));
+                    let request = decode_request(*tag, input, &mut context, replica.as_deref())?;
+                    let to_frame = |(request, is_ingress)| Frame::Message(Message::Request { request, is_ingress });
+                    frames.extend(request.map(to_frame));
+                }
+                REQUESTS_TAG => {
+                    frames.extend(decode_requests(input, replica.as_deref())?.map(Message::Batch).map(Frame::Message))
                 }
                 DEFINITIONS_TAG => {
                     let (window_start, first_index, count): (EntryIndex, EntryIndex, u8) = decode_value(input)?;
@@ -235,6 +301,47 @@ impl PacketCodec {
         }
         Ok(())
     }
+}
+
+/// Replaces `output` with a frame of the first of `requests`, and returns how many it has.
+fn encode_requests(
+    requests: &[IndexedRequest],
+    tie_breaker: TieBreaker,
+    base_index: EntryIndex,
+    output: &mut Vec<u8>,
+) -> usize {
+    output.clear();
+    encode_value(&(REQUESTS_TAG, tie_breaker, 0_u8), output);
+    let (count_offset, mut context) = (output.len() - 1, RequestContext::default());
+    for request in requests {
+        let previous_length = output.len();
+        request.encode(base_index, &mut context, output);
+        if output.len() > MAX_BATCH_FRAME_BYTES && output[count_offset] > 0 {
+            output.truncate(previous_length);
+            break;
+        }
+        output[count_offset] += 1;
+    }
+    output[count_offset].into()
+}
+
+/// Decodes the batch that follows [`REQUESTS_TAG`], without the requests that refer to an entry that `replica` lacks.
+fn decode_requests(input: &mut &[u8], replica: Option<&Replica>) -> Result<Option<BatchMessage>, DecodeError> {
+    let (tie_breaker, count): (TieBreaker, u8) = decode_value(input)?;
+    check_range("member_count", count.into(), MAX_MEMBER_COUNT)?;
+    let (mut members, mut context, mut is_ingress) =
+        (Vec::with_capacity(count.into()), RequestContext::default(), true);
+    for _ in 0..count {
+        let tag = decode_value(input)?;
+        if !(REQUEST_TAG..=LAST_REQUEST_TAG).contains(&tag) {
+            return Err(DecodeError::OutOfRange { field: "request_tag", value: tag.into() });
+        }
+        if let Some((request, has_flag)) = decode_request(tag, input, &mut context, replica)? {
+            is_ingress &= has_flag;
+            members.push(request);
+        }
+    }
+    Ok((!members.is_empty()).then_some(BatchMessage::Requests { is_ingress, tie_breaker, members }))
 }
 
 impl Link {

@@ -20,7 +20,7 @@ use quorate_types::{
 use smallvec::SmallVec;
 
 use crate::dictionary::{Address, Dictionary, EntryIndex, EntryIndexes, Replica, WINDOW_LENGTH};
-use crate::{DecodeError, Message, check_range, decode_value, encode_value, take_bytes};
+use crate::{DecodeError, check_range, decode_value, encode_value, take_bytes};
 
 /// A body of up to this length is decoded without an allocation.
 const INLINE_BODY_BYTES: usize = 1024;
@@ -132,13 +132,13 @@ fn derive_key(metadata: &RequestMetadata) -> Option<IntentKey> {
     metadata.get_intent_id().map(IntentKey::from_intent_id)
 }
 
-/// Decodes the request that follows `tag`. Returns `None` if it refers to an entry that `replica` lacks.
+/// Decodes the request that follows `tag`, and its ingress flag. Returns `None` if it refers to an entry that `replica` lacks.
 pub fn decode_request(
     tag: u8,
     input: &mut &[u8],
     context: &mut RequestContext,
     replica: Option<&Replica>,
-) -> Result<Option<Message>, DecodeError> {
+) -> Result<Option<(Request, bool)>, DecodeError> {
     if tag & NEW_TOKEN_FLAG != 0 {
         let value: u64 = decode_value(input)?;
         let priority_index = (value >> 32) as usize;
@@ -180,8 +180,8 @@ pub fn decode_request(
     let RequestContext { pinned_slot, deadline_ms, token, priority, .. } = *context;
     let flags =
         RequestFlags { is_slot_bound: tag & SLOT_BOUND_FLAG != 0, is_dry_run: tag & DRY_RUN_FLAG != 0, priority };
-    Ok((body.len() == body_bytes).then(|| Message::Request {
-        request: Request {
+    Ok((body.len() == body_bytes).then(|| {
+        let request = Request {
             key,
             pinned_slot,
             deadline_ms,
@@ -189,7 +189,7 @@ pub fn decode_request(
             token,
             metadata: context.metadata.clone(),
             body: copy_to_arena(ArenaKind::RequestBody, &body),
-        },
-        is_ingress: tag & INGRESS_FLAG != 0,
+        };
+        (request, tag & INGRESS_FLAG != 0)
     }))
 }

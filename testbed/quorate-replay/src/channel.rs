@@ -10,7 +10,7 @@ use quorate_recovery::CatchUpStream;
 use quorate_rules::Incarnations;
 use quorate_transport::{LinkSettings, PeerLinks};
 use quorate_types::{ExecutorIndex, ExecutorSet};
-use quorate_wire::{CatchUpFrame, Clock, Delivery, Frame, Reply};
+use quorate_wire::{BatchMessage, CatchUpFrame, Clock, Delivery, Frame, Message, Reply};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -21,6 +21,8 @@ pub struct ReplayChannel {
     node: Arc<Node<ReplayDriver>>,
     pub links: PeerLinks,
     pub schedule: FlushSchedule,
+    /// The votes that were sent, and the messages that carried them.
+    pub vote_counts: [usize; 2],
 }
 
 impl ReplayChannel {
@@ -29,7 +31,7 @@ impl ReplayChannel {
         let own_index = cluster.get_own_index();
         let settings = LinkSettings::with_insecure_keys(own_index, cluster.members.len());
         let links = PeerLinks::new(&settings, now_us, || ChaCha8Rng::seed_from_u64(own_index as u64));
-        Self { links, schedule: FlushSchedule::new(cluster), node }
+        Self { links, schedule: FlushSchedule::new(cluster), node, vote_counts: [0; 2] }
     }
 }
 
@@ -39,6 +41,12 @@ impl PeerChannel<Waiter> for ReplayChannel {
     }
 
     fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery) {
+        if let Frame::Message(
+            vote @ (Message::CompactVote { .. } | Message::Batch(BatchMessage::CompactVotes { .. })),
+        ) = frame
+        {
+            self.vote_counts = [self.vote_counts[0] + vote.count_members(), self.vote_counts[1] + 1];
+        }
         self.schedule.add_frame(now_us, receivers & self.links.get_peers(), matches!(frame, Frame::Heartbeat(_)));
         self.links.send_frame(now_us, receivers, frame, delivery);
     }

@@ -11,8 +11,8 @@ use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use quorate_config::{Settings, Topology};
 use quorate_node::{Node, ShardInput, Task};
-use quorate_simulated_ledger::market::Market;
-use quorate_transaction::SigningKey;
+use quorate_simulated_ledger::market::{Market, get_testbed_limits};
+use quorate_transaction::{Limits, SigningKey};
 use quorate_types::ExecutorIndex;
 use quorate_wire::Clock as _;
 
@@ -45,15 +45,24 @@ pub struct ReplayCluster {
 
 impl ReplayCluster {
     /// Returns a cluster that has completed its recovery.
-    pub fn start(shard_count: usize, directory: &Path) -> anyhow::Result<Self> {
+    pub fn start(shard_count: usize, has_caps: bool, directory: &Path) -> anyhow::Result<Self> {
         let topology = Topology::find_built_in("global").context("the topology `global` is not built in")?;
         let (clock, market) = (Rc::new(Clock::new()), Market::new(1, ACCOUNT_COUNT));
         let fee_payer = SigningKey::from_seed([7; 32]);
+        let cap = has_caps.then_some(1 << 60);
+        let limits =
+            Limits { max_fee_lamports_per_period: cap, max_transfer_lamports_per_period: cap, ..get_testbed_limits() };
         let mut executors = Vec::new();
         for index in 0..EXECUTOR_COUNT {
             let data_directory = directory.join(index.to_string());
-            let driver =
-                ReplayDriver::new(Rc::clone(&clock), &market, fee_payer.clone(), index, shard_count, &data_directory)?;
+            let driver = ReplayDriver::new(
+                Rc::clone(&clock),
+                &market,
+                (fee_payer.clone(), limits.clone()),
+                index,
+                shard_count,
+                &data_directory,
+            )?;
             executors.push(Executor::new(driver, Settings::default().create_cluster(&topology, index)));
         }
         let mut cluster = Self {
@@ -82,6 +91,13 @@ impl ReplayCluster {
 
     pub fn count_builds(&self) -> u64 {
         self.executors.iter().map(|executor| executor.node.get_driver().build_count.get()).sum()
+    }
+
+    /// Returns the number of votes per message that carries any.
+    pub fn compute_mean_batch_size(&self) -> f64 {
+        let sum_counts =
+            |index: usize| self.executors.iter().map(|each| each.control.channel.vote_counts[index]).sum::<usize>();
+        sum_counts(0) as f64 / sum_counts(1) as f64
     }
 
     pub fn count_answers(&self) -> u64 {

@@ -8,7 +8,7 @@ use quorate_node::{BuildBatch, ClientCall, FrameRouter, Node, NodeSettings, Rout
 use quorate_recovery::replay_log;
 use quorate_transaction::{Action, TransactionOptions};
 use quorate_transport::Packet;
-use quorate_types::{ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request, RequestFlags, TokenId};
+use quorate_types::{ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request, RequestFlags, RequestMetadata, TokenId};
 use quorate_voting::MAX_BUILD_BATCH_COUNT;
 use quorate_wire::{Cluster, Frame, Log, Ticket};
 
@@ -52,6 +52,7 @@ impl Executor {
         let fee_payer = driver.builder.load().get_fee_payer_addresses()[0];
         let replay = replay_log(Vec::new(), true);
         let node = Arc::new(Node::new(driver, Arc::new(cluster), NodeSettings::new(shard_count), &replay));
+        node.get_spending().set_caps(node.get_driver().builder.load().get_message_builder().get_period_caps().clone());
         let channel = ReplayChannel::new(Arc::clone(&node));
         let mut control = FrameRouter::new(Arc::clone(&node), channel, replay, nonce);
         control.set_fee_payers(&[fee_payer.to_bytes()]);
@@ -85,7 +86,7 @@ impl Executor {
                 flags: RequestFlags::default(),
                 token: Some(self.token),
                 body: body.expect("generated actions are valid"),
-                metadata: Default::default(),
+                metadata: RequestMetadata::new(intent_id, None, Some("liquidation")),
             };
             let (waiter, timeout_us) = (self.waiter.clone(), CLIENT_TIMEOUT_US);
             self.node.submit([ClientCall { request, waiter, timeout_us, has_default_pin: false }].into_iter());

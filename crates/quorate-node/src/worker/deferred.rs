@@ -19,8 +19,7 @@ impl<W> DeferredInputs<W> {
     /// Returns whether `input` only serves an answer, given that cluster time is `time_ms`.
     pub fn is_deferrable(input: &ShardInput<W>, time_ms: u64) -> bool {
         match input {
-            ShardInput::ClientRequest { request, .. }
-            | ShardInput::Message { message: Message::Request { request, .. }, .. } => request.deadline_ms < time_ms,
+            _ if !input.get_requests().is_empty() => input.get_requests().iter().all(|each| each.deadline_ms < time_ms),
             ShardInput::Message {
                 message: Message::Record { terms, .. } | Message::Close { terms, .. } | Message::Proposal { terms, .. },
                 ..

@@ -1,5 +1,7 @@
 //! Carries out a shard's effects through the driver, and answers its queries.
 
+use std::cmp::Reverse;
+
 use quorate_spending::SpendingMeter;
 use quorate_types::{ActionHash, ExecutorSet, IntentKey};
 use quorate_voting::{Effects, Event, SharedQueries};
@@ -24,6 +26,7 @@ impl<D: Driver> ShardWorker<D> {
 
     fn send_transactions(&mut self) {
         let Effects { transactions, events, .. } = &mut self.shard.effects;
+        transactions.sort_by_key(|transaction| Reverse(transaction.get_priority()));
         let list_unsent = |cause| transactions.iter().map(|transaction| (transaction.get_key(), cause)).collect();
         let unsent = if transactions.is_empty() || self.node.is_submission_stopped() {
             list_unsent("stopped")

@@ -1,6 +1,7 @@
 //! Runs one [`Shard`]: orders its input, hands out its builds, and carries out its effects in batches.
 
 mod backups;
+mod calls;
 mod deferred;
 mod effects;
 
@@ -12,10 +13,11 @@ use crossbeam_utils::atomic::AtomicCell;
 use futures::channel::oneshot;
 use quorate_rules::LogSequence;
 use quorate_types::{BlockTime, IntentKey, Slot, TokenId};
-use quorate_voting::{PREFETCH_BATCH_COUNT, Shard};
-use quorate_wire::{Message, Rejection, Reply, Ticket};
+use quorate_voting::{ClientRequest, PREFETCH_BATCH_COUNT, Shard};
+use quorate_wire::{BatchMessage, Message, Rejection, Reply, Ticket};
 
 use self::backups::HeldBackups;
+use self::calls::HeldCalls;
 use self::deferred::DeferredInputs;
 use super::admission::{Admission, UnfinishedCounts, compute_token_budget};
 use super::{BuildBatch, Driver, Node, RouterInput, ShardInput};
@@ -66,6 +68,7 @@ pub struct ShardWorker<D: Driver> {
     admission: Admission,
     deferred_inputs: DeferredInputs<D::Waiter>,
     backups: HeldBackups<D::Waiter>,
+    calls: HeldCalls<D::Waiter>,
     /// The value that was last published.
     earliest_close: Option<BlockTime>,
     /// The input for the router that the present pass has produced.
@@ -88,6 +91,7 @@ impl<D: Driver> ShardWorker<D> {
             admission: Admission::default(),
             deferred_inputs: DeferredInputs::new(),
             backups: HeldBackups::new(),
+            calls: HeldCalls::new(),
             earliest_close: None,
             outgoing: Vec::new(),
             unsynced_batches: VecDeque::new(),
@@ -98,7 +102,8 @@ impl<D: Driver> ShardWorker<D> {
     /// Returns the monotonic time at which [`ShardWorker::run_pass`] has work without new input.
     pub fn find_next_timeout_us(&self) -> Option<u64> {
         let work_us = if self.deferred_inputs.is_empty() { self.shard.find_batch_time_us() } else { Some(0) };
-        let timeouts_us = [work_us, self.shard.find_next_timeout_us(), self.backups.find_timeout_us()];
+        let timeouts_us =
+            [work_us, self.shard.find_next_timeout_us(), self.backups.find_timeout_us(), self.calls.find_timeout_us()];
         timeouts_us.into_iter().flatten().min()
     }
 
@@ -127,6 +132,10 @@ impl<D: Driver> ShardWorker<D> {
         self.admit_inputs(inputs);
         self.promote_backups();
         self.handle_deferred_inputs();
+        if self.calls.find_timeout_us().is_some_and(|due_us| due_us <= self.now_us || !self.shard.has_recent_backlog())
+        {
+            self.release_calls();
+        }
         self.shard.advance_state();
         self.flush_effects();
         let limit = if batch.is_empty() && self.count_due_builds() == 0 { 0 } else { batch.count_free_lanes() };
@@ -145,7 +154,7 @@ impl<D: Driver> ShardWorker<D> {
         let mut inputs = inputs.drain(..);
         while inputs.len() > 0 {
             let batch = inputs.as_slice().iter().take(PREFETCH_BATCH_COUNT);
-            self.node.driver.prefetch_outcomes(batch.clone().filter_map(ShardInput::find_new_key));
+            self.node.driver.prefetch_outcomes(batch.clone().flat_map(ShardInput::get_requests).map(|each| each.key));
             self.shard.prefetch_intents(batch.filter_map(ShardInput::find_prefix));
             inputs.by_ref().take(PREFETCH_BATCH_COUNT).for_each(|input| self.admit_input(input));
         }
@@ -157,10 +166,26 @@ impl<D: Driver> ShardWorker<D> {
         if is_rejected || is_deferred && self.deferred_inputs.is_full() {
             return self.node.reject_input(input);
         }
+        if !is_deferred {
+            return self.handle_input(input);
+        }
         if let ShardInput::ClientRequest { waiter, may_start: true, .. } = &input {
             self.outgoing.push(RouterInput::Reply(waiter.clone(), Reply::Accepted));
         }
-        if is_deferred { self.deferred_inputs.push(input) } else { self.handle_input(input) }
+        self.deferred_inputs.push(input);
+    }
+
+    /// Starts the intents of the held calls.
+    fn release_calls(&mut self) {
+        let (calls, feed_slot) = (self.calls.release_calls(), self.node.feed_slot.load(Ordering::Relaxed));
+        self.outgoing.extend(calls.iter().map(|call| RouterInput::Reply(call.waiter.clone(), Reply::Accepted)));
+        self.shard.handle_client_requests(calls, |request| {
+            let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);
+            // A wait for the pinned slot is no sign of a queue, and a refused dry run reports no completion.
+            if remaining_us > 0 && request.pinned_slot <= feed_slot && !request.flags.is_dry_run {
+                self.admission.record_admission(self.now_us, request.key, remaining_us);
+            }
+        });
     }
 
     fn promote_backups(&mut self) {
@@ -179,7 +204,13 @@ impl<D: Driver> ShardWorker<D> {
         let has_time = self.shard.get_build_delay_us() < MAX_BUILD_DELAY_FOR_DEFERRED_US;
         for _ in 0..if has_time { DEFERRED_BATCH_COUNT } else { 1 } {
             let Some(input) = self.deferred_inputs.pop() else { return };
-            self.handle_input(input);
+            match input {
+                // It has had its `Accepted`.
+                ShardInput::ClientRequest { request, waiter, timeout_us, may_start: true } => {
+                    self.shard.handle_client_requests(&mut vec![ClientRequest { request, waiter, timeout_us }], |_| ());
+                }
+                input => self.handle_input(input),
+            }
         }
     }
 
@@ -189,14 +220,10 @@ impl<D: Driver> ShardWorker<D> {
                 self.shard.handle_request_without_quorum(request, waiter, timeout_us);
             }
             ShardInput::ClientRequest { request, waiter, timeout_us, .. } => {
-                let (key, unfinished_count) = (request.key, self.shard.get_unfinished_count());
                 let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);
-                // A wait for the pinned slot is no sign of a queue, and a refused dry run reports no completion.
-                let has_slot = request.pinned_slot <= self.node.feed_slot.load(Ordering::Relaxed);
-                let is_measured = remaining_us > 0 && has_slot && !request.flags.is_dry_run;
-                self.shard.handle_client_request(request, waiter, timeout_us);
-                if is_measured && self.shard.get_unfinished_count() > unfinished_count {
-                    self.admission.record_admission(self.now_us, key, remaining_us);
+                self.calls.push(self.now_us, ClientRequest { request, waiter, timeout_us }, remaining_us);
+                if self.calls.is_full() {
+                    self.release_calls();
                 }
             }
             ShardInput::Backup(backup) => self.backups.push(self.now_us, self.time_us / 1000, backup),
@@ -258,6 +285,9 @@ impl<D: Driver> ShardWorker<D> {
     fn has_memory_for(&self, message: &Message) -> bool {
         let (key, factor) = match message {
             Message::Request { request, .. } => (request.key, 2),
+            Message::Batch(BatchMessage::Requests { members, .. }) => (members[0].key, 2),
+            Message::Batch(BatchMessage::Claims { members, .. }) => (members[0].0, 2),
+            Message::Batch(BatchMessage::NoClaims { members, .. }) => (members[0], 2),
             Message::Close { terms, query: Some(_), .. } | Message::Proposal { terms, .. } => (terms.key, 3),
             Message::Close { terms, .. }
             | Message::Record { terms, .. }

@@ -21,7 +21,7 @@ impl<W> Intent<W> {
         if let Stage::Finished(finished) = &self.stage {
             is_retained = !context.poll_linger() || !finished.is_synced(context);
             if let Some(answer) = self.advance_finished(context) {
-                self.answer_clients(&answer, answers);
+                self.answer_members(context, answer, answers);
             }
         }
         self.expire_clients(context, answers);
@@ -33,6 +33,9 @@ impl<W> Intent<W> {
                 || context.shared.confirmed.find_outcome(context.header.key).is_some())
         {
             context.shared.confirmed.insert(finished.outcome.clone());
+            for member in context.header.batch.iter().flat_map(|batch| &batch.finished[1..]) {
+                context.shared.confirmed.insert(member.outcome.clone());
+            }
         }
         if !is_retained {
             self.spend_reservations(context);
@@ -53,6 +56,9 @@ impl<W> Intent<W> {
             return true;
         }
         if let Some(slot) = kind.get_bound_slot().filter(|_| context.shared.coverage.is_outside_retention(kind)) {
+            if context.try_dissolve_batch() {
+                return true;
+            }
             let is_retained = is_known && !voting.poll_retention_end(context, slot);
             // The watermark in the reply shows that it is no denial.
             self.send_no_record(context);
@@ -203,6 +209,16 @@ impl<W> Intent<W> {
             context.send_message(receivers, finished.to_message(context, true));
         }
         None
+    }
+
+    /// Gives each client `answer`, with the outcome of its own member of a batch.
+    fn answer_members(&mut self, context: &Context, answer: Answer, answers: &mut Vec<(W, Reply)>) {
+        let (Some(batch), Answer::Final { .. }) = (&context.header.batch, &answer) else {
+            return self.answer_clients(&answer, answers);
+        };
+        answers.extend(self.clients.drain(..).zip(&batch.finished).map(|(client, member)| {
+            client.create_answer(Answer::Final { outcome: member.outcome.clone(), is_conflict: false })
+        }));
     }
 
     fn answer_clients(&mut self, answer: &Answer, answers: &mut Vec<(W, Reply)>) {

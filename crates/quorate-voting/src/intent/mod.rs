@@ -1,11 +1,12 @@
 //! One intent: its input, and its step from voting to an outcome.
 
 mod advance;
+mod members;
 mod reservations;
 
 use quorate_rules::{Close, IntentKind, Proposal, Record, RefusedRequest};
 use quorate_spending::Reservations;
-use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome, Request};
+use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome};
 use quorate_wire::{CloseQuery, Lookup};
 use smallvec::SmallVec;
 
@@ -48,6 +49,7 @@ pub(super) struct Intent<W> {
     /// The memory of the first stage, until the shard takes it for its pool.
     pub retired_voting: Option<Box<Voting>>,
     lookup: Option<Box<PendingLookup>>,
+    /// A batch has none, or one for each member in their order. Those have one expiry.
     clients: SmallVec<[Client<W>; 1]>,
     /// Whether the peers were told that a client waits here.
     is_announced: bool,
@@ -174,14 +176,9 @@ impl<W> Intent<W> {
         }
     }
 
-    pub fn handle_peer_request(
-        &mut self,
-        context: &mut Context,
-        sender: ExecutorIndex,
-        request: Request,
-        is_ingress: bool,
-    ) {
-        context.header.update_kind(IntentKind::from_request(&request));
+    pub fn handle_peer_request(&mut self, context: &mut Context, candidate: Candidate, is_ingress: bool) {
+        let sender = candidate.sender;
+        context.header.update_kind(IntentKind::from_request(&candidate.request));
         if is_ingress {
             self.ingress_peers.insert(sender);
         }
@@ -189,7 +186,7 @@ impl<W> Intent<W> {
             self.querying_peers.insert(sender);
         }
         if let Some(voting) = self.get_voting_mut() {
-            voting.handle_peer_request(context, sender, request, is_ingress);
+            voting.handle_peer_request(context, candidate, is_ingress);
         }
     }
 
@@ -294,7 +291,7 @@ impl<W> Intent<W> {
         if source == OutcomeSource::Block && is_unknown {
             context.report_event(Event::UnknownLanding { slot: outcome.slot });
         }
-        let finished = Finished::from_voting(context, voting, outcome, source);
+        let finished = members::finish_members(context, voting, outcome, source);
         // The voters acknowledge a landing sooner than a spare executor can.
         let (cluster, voters) = (&context.shared.cluster, finished.outcome.voters);
         if !voters.is_empty() && !voters.contains(cluster.get_own_index()) {

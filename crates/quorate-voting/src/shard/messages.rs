@@ -2,31 +2,42 @@
 
 use quorate_types::{ExecutorIndex, KeyPrefix};
 use quorate_wire::{IntentTerms, KeyHead, Message};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::{Shard, SharedQueries};
 use crate::compact::{CompactContent, CompactMessage};
 use crate::context::Context;
 use crate::intent_index::IntentIndex;
-use crate::voting::Voting;
+use crate::voting::{Candidate, Voting};
 
 impl<W, Q: SharedQueries> Shard<W, Q> {
     /// Handles a message of the current incarnation of `sender`.
     pub fn handle_message(&mut self, sender: ExecutorIndex, message: Message) {
-        if !self.shared.is_active {
-            return;
+        match message {
+            _ if !self.shared.is_active => {}
+            Message::Batch(message) => self.handle_batch_message(sender, message),
+            message => self.deliver_message(sender, message, None),
         }
+    }
+
+    /// With `batch_index`, `message` is for the representative of that batch, and each other member has had its counterpart.
+    pub(super) fn deliver_message(
+        &mut self,
+        sender: ExecutorIndex,
+        message: Message,
+        batch_index: Option<IntentIndex>,
+    ) {
         let prefix = message.get_prefix();
         let (check, content) = match message {
             Message::CompactVote { check, round, follows_skips, excluded, claim, .. } => {
                 (check, CompactContent::Vote { round, follows_skips, excluded, claim })
             }
             Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
-            Message::SendNotice { .. } => return self.handle_send_notice(sender, prefix),
-            message => return self.handle_full_message(sender, message),
+            Message::SendNotice { .. } => return self.handle_send_notice(sender, prefix, batch_index),
+            message => return self.handle_full_message(sender, message, batch_index),
         };
         let compact = CompactMessage { sender, check, content, received_us: self.now_us };
-        let indexes = self.list_by_prefix(prefix);
+        let indexes = self.list_by_prefix(prefix, batch_index);
         if indexes.is_empty() {
             self.early_messages.insert(prefix, compact);
         }
@@ -42,24 +53,35 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     /// A notice only postpones a send, so the intent need not advance before its timer expires.
-    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix) {
+    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix, batch_index: Option<IntentIndex>) {
         if self.shared.view.unable_to_submit.contains(sender) {
             return;
         }
-        for index in self.list_by_prefix(prefix) {
+        for index in self.list_by_prefix(prefix, batch_index) {
             if let Some(voting) = self.intents.get_mut(index).and_then(|entry| entry.intent.get_voting_mut()) {
                 voting.handle_send_notice(self.now_us, sender);
             }
         }
     }
 
-    fn list_by_prefix(&self, prefix: KeyPrefix) -> SmallVec<[IntentIndex; 2]> {
-        self.intents.iter_by_prefix(prefix).collect()
+    /// Returns `batch_index`, or else the intents with `prefix`, after each has left any batch.
+    fn list_by_prefix(&mut self, prefix: KeyPrefix, batch_index: Option<IntentIndex>) -> SmallVec<[IntentIndex; 2]> {
+        if let Some(index) = batch_index {
+            return smallvec![index];
+        }
+        let mut indexes: SmallVec<[_; 2]> = self.intents.iter_by_prefix(prefix).collect();
+        indexes.iter_mut().for_each(|index| *index = self.isolate_prefix(*index, prefix));
+        indexes
     }
 
     /// Applies `update` unless the intent has an outcome. The message may have overtaken the request.
-    fn update_with_terms(&mut self, terms: IntentTerms, update: impl FnOnce(&mut Voting, &mut Context)) {
-        let index = self.load_intent(terms.key);
+    fn update_with_terms(
+        &mut self,
+        terms: IntentTerms,
+        batch_index: Option<IntentIndex>,
+        update: impl FnOnce(&mut Voting, &mut Context),
+    ) {
+        let index = batch_index.unwrap_or_else(|| self.load_intent(terms.key));
         self.update_intent(index, |intent, context| {
             context.header.update_kind(terms.kind);
             if let Some(voting) = intent.get_voting_mut() {
@@ -69,12 +91,14 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         });
     }
 
-    fn handle_full_message(&mut self, sender: ExecutorIndex, message: Message) {
+    fn handle_full_message(&mut self, sender: ExecutorIndex, message: Message, batch_index: Option<IntentIndex>) {
         let prefix = message.get_prefix();
         match message {
-            Message::Request { request, is_ingress } => self.load_and_update(request.key, |intent, context| {
-                intent.handle_peer_request(context, sender, request, is_ingress);
-            }),
+            Message::Request { request, is_ingress } => {
+                let index = batch_index.unwrap_or_else(|| self.load_intent(request.key));
+                let candidate = Candidate::new(&*self.queries, request, sender);
+                self.update_intent(index, |intent, context| intent.handle_peer_request(context, candidate, is_ingress));
+            }
             Message::Record { terms, author, record, claims } => {
                 let (author, incarnation) = author.unwrap_or((sender, self.shared.membership.incarnations.0[sender]));
                 if self.shared.cluster.peers.contains(author)
@@ -109,11 +133,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 context.header.deadline_ms.get_or_insert(terms.deadline_ms);
                 intent.handle_proposal(context, sender, &proposal);
             }),
-            Message::Claim { terms, check, claim, is_issuer } => self.update_with_terms(terms, |voting, context| {
-                voting.handle_claim(context, (sender, is_issuer), check, claim);
-            }),
+            Message::Claim { terms, check, claim, is_issuer } => {
+                self.update_with_terms(terms, batch_index, |voting, context| {
+                    voting.handle_claim(context, (sender, is_issuer), check, claim);
+                })
+            }
             Message::NoClaim { terms, is_scarce } => {
-                self.update_with_terms(terms, |voting, _| voting.handle_passed_turn(sender, is_scarce));
+                self.update_with_terms(terms, batch_index, |voting, _| voting.handle_passed_turn(sender, is_scarce));
             }
             Message::Reservations { key, author, claims } => {
                 let (author, incarnation) = author.unwrap_or((sender, self.shared.membership.incarnations.0[sender]));
@@ -165,7 +191,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 self.load_and_update(key, |intent, _| intent.add_ingress_peer(sender))
             }
             Message::OutcomeAcknowledgement { head } => {
-                for index in self.list_by_prefix(prefix) {
+                for index in self.list_by_prefix(prefix, batch_index) {
                     self.update_intent(index, |intent, context| {
                         if KeyHead::from(context.header.key) == head {
                             intent.handle_acknowledgement(sender);
@@ -174,11 +200,14 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 }
             }
             Message::PrefixQuery { .. } => {
-                for index in self.list_by_prefix(prefix) {
+                for index in self.list_by_prefix(prefix, None) {
                     self.update_intent(index, |intent, _| intent.handle_query(sender, true, false));
                 }
             }
-            Message::CompactVote { .. } | Message::CompactOutcome { .. } | Message::SendNotice { .. } => {
+            Message::CompactVote { .. }
+            | Message::CompactOutcome { .. }
+            | Message::SendNotice { .. }
+            | Message::Batch(_) => {
                 unreachable!("message={message:?}")
             }
         }

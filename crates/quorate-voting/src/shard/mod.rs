@@ -4,28 +4,35 @@
 //! Building is the only slow step, so it happens outside the shard, between [`Shard::take_builds`] and
 //! [`Shard::handle_builds`].
 
+mod batch_messages;
+mod batches;
 mod builds;
 mod claims;
+mod landings;
 mod messages;
 
 use std::sync::Arc;
 
+pub use batches::ClientRequest;
 pub use builds::BuildId;
 use quorate_rules::{IntentKind, LogSequence, RefusedRequest, ViewId};
 use quorate_types::{BlockTime, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
-use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Membership, Message, Reply, UnfinishedIntent, View};
+use quorate_wire::{
+    Cluster, Delivery, IntentTerms, LedgerDelay, Lookup, Membership, Message, Reply, TieBreaker, UnfinishedIntent, View,
+};
 use smallvec::SmallVec;
 
+use self::landings::Receipt;
 use crate::build_result::BuildNumber;
 use crate::compact::EarlyMessages;
-use crate::context::{Context, SharedState};
+use crate::context::{Context, Header, SharedState};
 use crate::intent::{Client, Intent};
 use crate::intent_index::IntentIndex;
 use crate::retry_budget::Urgency;
 use crate::table::{Entry, IntentTable};
 use crate::timer::TimerWheel;
 use crate::voting::{Candidate, Voting, VotingPool};
-use crate::{Effects, OutcomeSource, PREFETCH_BATCH_COUNT, SharedQueries};
+use crate::{Effects, PREFETCH_BATCH_COUNT, SharedQueries};
 
 /// A batch of expired intents starts its termination at most this often. A build that has waited as long is a backlog.
 const TERMINATION_INTERVAL_US: u64 = 1_000;
@@ -46,6 +53,8 @@ pub struct Shard<W, Q> {
     timers: TimerWheel,
     voting_pool: VotingPool,
     early_messages: EarlyMessages,
+    /// Those that have not been applied yet.
+    receipts: Vec<Receipt>,
     /// The newest block passed to [`Shard::handle_block`].
     received_block: BlockTime,
     next_termination_us: u64,
@@ -67,6 +76,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             timers: TimerWheel::new(),
             voting_pool: VotingPool::default(),
             early_messages: EarlyMessages::default(),
+            receipts: Vec::new(),
             received_block: BlockTime::default(),
             next_termination_us: 0,
             build_count: 0,
@@ -158,19 +168,23 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     fn update_by_key(&mut self, key: IntentKey, update: impl FnOnce(&mut Intent<W>, &mut Context)) {
-        if let Some(index) = self.intents.find_index(key) {
+        if let Some(index) = self.isolate_intent(key) {
             self.update_intent(index, update);
         }
     }
 
+    /// Returns the index of the intent `key`, which is in no batch afterwards.
     fn load_intent(&mut self, key: IntentKey) -> IntentIndex {
-        self.intents.find_index(key).unwrap_or_else(|| {
-            let (lookup, early_messages) = (self.queries.find_outcome(key), self.early_messages.take(key.to_prefix()));
-            let intent = Intent::new(lookup, early_messages, &mut self.voting_pool);
-            self.shared.unfinished.total_count += usize::from(intent.get_voting().is_some());
-            self.shared.retries.count_intent();
-            self.intents.insert(key, intent)
-        })
+        self.isolate_intent(key).unwrap_or_else(|| self.insert_intent(key, self.queries.find_outcome(key), None))
+    }
+
+    /// Without `tie_breaker` the key gives one.
+    fn insert_intent(&mut self, key: IntentKey, lookup: Lookup, tie_breaker: Option<TieBreaker>) -> IntentIndex {
+        let intent = Intent::new(lookup, self.early_messages.take(key.to_prefix()), &mut self.voting_pool);
+        self.shared.unfinished.total_count += usize::from(intent.get_voting().is_some());
+        self.shared.retries.count_intent();
+        let header = Header::new(key, tie_breaker.unwrap_or_else(|| TieBreaker::from_key(key)));
+        self.intents.insert(Entry { header, intent })
     }
 
     fn load_and_update(&mut self, key: IntentKey, update: impl FnOnce(&mut Intent<W>, &mut Context)) {
@@ -223,14 +237,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     pub fn list_unfinished_intents(&mut self) -> Vec<UnfinishedIntent> {
         let own_index = self.shared.cluster.get_own_index();
         let entries = self.intents.list_indexes().into_iter().filter_map(|index| self.intents.get(index));
-        let to_unfinished = |Entry { header, intent }: &Entry<W>| {
-            let voting = intent.get_voting().filter(|_| header.kind != IntentKind::DryRun)?;
+        let to_unfinished = |terms: IntentTerms, voting: &Voting| {
             let max_expiry_slot = voting.get_records().find_max_expiry_slot(own_index)?;
             let last_vote = voting.get_records().get_own_record(own_index).find_last_vote(own_index);
             let requests = voting.get_candidates().list_summaries(last_vote).into_vec();
             let close = voting.get_tally().get_close(own_index);
             Some(UnfinishedIntent {
-                terms: header.get_terms(),
+                terms,
                 max_expiry_slot,
                 requests,
                 has_record: true,
@@ -239,7 +252,17 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 reservations: voting.get_records().reservations.iter().cloned().collect(),
             })
         };
-        entries.filter_map(to_unfinished).collect()
+        let mut unfinished = Vec::new();
+        for Entry { header, intent } in entries.filter(|entry| entry.header.kind != IntentKind::DryRun) {
+            let Some(voting) = intent.get_voting() else { continue };
+            unfinished.extend(to_unfinished(header.get_terms(), voting));
+            for (name, member) in header.batch.iter().flat_map(|batch| batch.names.iter().zip(&batch.open).skip(1)) {
+                let (deadline_ms, mut copy) = (member.candidate.request.deadline_ms, voting.clone());
+                copy.replace_member(voting, name, member.clone());
+                unfinished.extend(to_unfinished(IntentTerms { key: name.key, kind: header.kind, deadline_ms }, &copy));
+            }
+        }
+        unfinished
     }
 
     /// Discards what superseded incarnations said. The driver calls it before it passes a message that carried them.
@@ -270,22 +293,16 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
     }
 
-    /// Starts or joins the intent. `waiter` gets one answer: after `timeout_us` that is `Pending`, once a log has the intent.
-    pub fn handle_client_request(&mut self, request: Request, waiter: W, timeout_us: u64) {
-        let (key, (client, candidate)) = (request.key, self.create_request_client(request, waiter, timeout_us));
-        self.load_and_update(key, |intent, context| intent.handle_client_request(context, client, candidate));
-    }
-
     /// Joins the intent if this executor knows it. Otherwise `waiter` gets `Rejection::NoQuorum`, and nothing is recorded.
     pub fn handle_request_without_quorum(&mut self, request: Request, waiter: W, timeout_us: u64) {
-        let (key, (client, _)) = (request.key, self.create_request_client(request, waiter, timeout_us));
-        self.load_and_update(key, |intent, _| intent.add_client(client));
+        let candidate = Candidate::new(&*self.queries, request, self.shared.cluster.get_own_index());
+        let client = self.create_request_client(&candidate, waiter, timeout_us);
+        self.load_and_update(candidate.request.key, |intent, _| intent.add_client(client));
     }
 
-    fn create_request_client(&self, request: Request, waiter: W, timeout_us: u64) -> (Client<W>, Candidate) {
-        let candidate = Candidate::new(&*self.queries, request, self.shared.cluster.get_own_index());
+    fn create_request_client(&self, candidate: &Candidate, waiter: W, timeout_us: u64) -> Client<W> {
         let action_hashes = Some([candidate.action_hash, candidate.body_hash]);
-        (Client { action_hashes, ..self.create_client(candidate.request.key, waiter, timeout_us) }, candidate)
+        Client { action_hashes, ..self.create_client(candidate.request.key, waiter, timeout_us) }
     }
 
     /// Reads the intent's outcome, and stores nothing. `bound_slot` is the pinned slot of a slot-bound id.
@@ -327,37 +344,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.update_followed_slot();
     }
 
-    /// Reports that the ledger has accepted, now or earlier, the bytes that this executor submitted for `key`.
-    pub fn handle_receipt(&mut self, key: IntentKey, block: BlockTime) {
-        self.shared.ledger_link.record_receipt(self.now_us, key);
-        self.update_by_key(key, |intent, context| {
-            if let Some(outcome) = intent.get_voting_mut().and_then(|voting| voting.handle_receipt(block)) {
-                intent.update_outcome(context, outcome, OutcomeSource::Receipt);
-            }
-        });
-    }
-
     /// Reports that every landing through `block` is in the outcome store or was passed to [`Shard::handle_landings`].
     pub fn handle_block(&mut self, block: BlockTime) {
         self.received_block = block;
         self.update_followed_slot();
-    }
-
-    /// Handles some of this shard's landings in `block`, ahead of [`Shard::handle_block`].
-    pub fn handle_landings(&mut self, block: BlockTime, landings: &[Landing]) {
-        for batch in landings.chunks(PREFETCH_BATCH_COUNT) {
-            batch.iter().for_each(|landing| self.intents.prefetch_bucket(landing.key.to_prefix()));
-            let indexes =
-                batch.iter().filter_map(|landing| self.intents.iter_by_prefix(landing.key.to_prefix()).next());
-            let indexes: SmallVec<[_; PREFETCH_BATCH_COUNT]> = indexes.collect();
-            for (position, landing) in batch.iter().enumerate() {
-                self.prefetch_ahead(&indexes, position);
-                let (key, outcome) = (landing.key, landing.to_outcome(block));
-                self.load_and_update(key, |intent, context| {
-                    _ = intent.update_outcome(context, outcome, OutcomeSource::Block)
-                });
-            }
-        }
     }
 
     fn update_followed_slot(&mut self) {
@@ -418,7 +408,21 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let mut expired: SmallVec<[IntentIndex; 128]> = SmallVec::new();
         self.timers.expire_entries(self.now_us, |index| expired.push(index));
         self.wake_intents(&expired);
+        self.apply_receipts();
         self.grant_termination_turns();
+        self.advance_intents();
+        while !self.shared.dissolving_indexes.is_empty() {
+            std::mem::take(&mut self.shared.dissolving_indexes)
+                .into_iter()
+                .for_each(|index| self.dissolve_batch(index));
+            self.advance_intents();
+        }
+        self.shared
+            .member_waits
+            .poll_report(self.now_us, |member, waited_us| self.effects.awaited_members.push((member, waited_us)));
+    }
+
+    fn advance_intents(&mut self) {
         self.advance_claims();
         let (mut dirty_indexes, mut answers) =
             (std::mem::take(&mut self.dirty_indexes), std::mem::take(&mut self.answers));
@@ -440,9 +444,6 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             }
         }
         self.timers.flush_entries();
-        self.shared
-            .member_waits
-            .poll_report(self.now_us, |member, waited_us| self.effects.awaited_members.push((member, waited_us)));
         dirty_indexes.clear();
         (self.dirty_indexes, self.answers) = (dirty_indexes, answers);
     }
@@ -469,6 +470,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let has_backlog = self.get_build_delay_us() > TERMINATION_INTERVAL_US;
         for _ in 0..if has_backlog { BACKLOG_TERMINATION_BATCH_COUNT } else { TERMINATION_BATCH_COUNT } {
             let Some(index) = self.shared.termination_queue.pop_front() else { return };
+            self.dissolve_batch(index);
             self.update_voting(index, |voting, _| voting.grant_termination_turn());
         }
     }
@@ -515,7 +517,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let termination_us = (!self.shared.termination_queue.is_empty()).then_some(self.next_termination_us);
         let query_us = self.early_messages.find_next_time_us(self.shared.get_request_grace_us());
         let report_us = self.shared.member_waits.find_report_time_us();
-        [self.timers.find_next_time_us(), termination_us, query_us, report_us].into_iter().flatten().min()
+        [self.timers.find_next_time_us(), termination_us, query_us, report_us, self.find_receipt_time_us()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 

@@ -5,7 +5,7 @@ use quorate_types::{ExecutorIndex, ExecutorSet};
 use quorate_wire::CONGESTION_DELAY_US;
 
 use super::candidates::{Candidate, Candidates};
-use crate::build_queue::BuildRole;
+use crate::build_queue::{BuildRole, QueuedBuild};
 use crate::context::Context;
 use crate::ledger_link::FIRST_MARGIN_US;
 use crate::timer::Timer;
@@ -18,7 +18,7 @@ const BACKUP_MARGIN_US: u64 = 20_000;
 /// delay of a landing's report.
 const REVIEW_INTERVAL_US: u64 = 25_000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct BuildPlan {
     /// The role in which the intent is in the build queue.
     queued_role: Option<BuildRole>,
@@ -44,7 +44,15 @@ impl BuildPlan {
         if role == BuildRole::Backup {
             due_us += context.shared.cluster.max_round_trip_us / 2 + BACKUP_MARGIN_US;
         }
-        context.shared.build_queue.push(context.index, role, context.now_us, due_us);
+        let (member_count, deadline_us) = (context.header.count_members(), context.get_deadline_us());
+        let build = QueuedBuild { due_us, queued_us: context.now_us, index: context.index, member_count, deadline_us };
+        let priority = candidates.as_slice().iter().map(|candidate| candidate.request.flags.priority).max();
+        context.shared.build_queue.push(role, priority.unwrap_or_default(), build);
+    }
+
+    /// Only the original of a copy is in the queue.
+    pub fn forget_queue(&mut self) {
+        self.queued_role = None;
     }
 
     /// Takes the intent out of the build queue. Returns whether to build now.

@@ -19,7 +19,7 @@ const MAX_OWN_CANDIDATE_COUNT: usize = 4;
 /// cannot be read without its request.
 const MAX_CANDIDATE_COUNT: usize = MAX_OWN_CANDIDATE_COUNT * MAX_EXECUTOR_COUNT;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Candidates {
     list: SmallVec<[Candidate; 1]>,
     /// The requests from before a restart, and the builds that a cap has discarded.
@@ -35,6 +35,15 @@ impl Candidates {
 
     pub fn get_token(&self) -> Option<TokenId> {
         self.token
+    }
+
+    /// Puts `member` in place of a batch's representative.
+    pub fn replace_member(&mut self, member: Candidate) {
+        let ([candidate], []) = (&mut self.list[..], &self.summaries[..]) else {
+            panic!("a batch has a second request")
+        };
+        self.token = member.request.token;
+        candidate.replace_member(member);
     }
 
     /// Returns a summary of each request, the earliest first. `last_vote` is this process's, with the hash of its request.
@@ -220,17 +229,14 @@ impl Candidates {
             return;
         };
         candidate.running_build = None;
-        candidate.build = match result {
-            Ok(built) => {
-                let check = VoteCheck::new(&Version::from_build(candidate.request_hash, &built));
-                Build::Built(built, check)
-            }
-            Err(BuildError::Refused(reason)) => Build::Refused(reason),
+        match result {
+            Ok(built) => _ = candidate.store_transaction(built),
+            Err(BuildError::Refused(reason)) => candidate.build = Build::Refused(reason),
             Err(BuildError::SlotUnavailable) => {
                 context.shared.slot_waiters.push(context.index);
-                Build::AwaitingSlot
+                candidate.build = Build::AwaitingSlot;
             }
-        };
+        }
     }
 
     /// Makes the requests that waited for their pinned slot due for another attempt.

@@ -4,6 +4,8 @@
 //! executor that has no claim that it can reserve issues another in its turn: the nearest to the ingress first. Near the end
 //! of a cap the most central executor is first instead, so that concurrent intents take the rest in one order.
 
+mod batch;
+
 use quorate_rules::{ClaimNumber, IntentKind};
 use quorate_spending::{AccountsLock, Headroom, Reservations};
 use quorate_types::{BuiltTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome, RefusalReason};
@@ -31,6 +33,7 @@ const AMPLE_TIME_US: u64 = 300_000;
 const MAX_CLAIM_COUNT: usize = 32;
 const MAX_TOTAL_RANGE_COUNT: usize = 4 * Claim::MAX_RANGE_COUNT;
 
+#[derive(Clone)]
 struct Proposal {
     check: VoteCheck,
     number: ClaimNumber,
@@ -63,7 +66,7 @@ enum Step {
     Refuse,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Claims {
     proposals: SmallVec<[Proposal; 1]>,
     waits: SmallVec<[Wait; 1]>,
@@ -285,6 +288,11 @@ impl Claims {
             self.waits.push(Wait { check, since_us: now_us, has_counted_demand: false, is_blocked: false });
         }
         let (mut wait, is_retry) = (self.waits[index], context.header.timers.has_expired(Timer::Claim, now_us));
+        if context.header.batch.is_some() && records.reservations.is_empty() {
+            let step = self.acquire_batch_reservation(context, lock, records, (build, &mut wait));
+            self.waits[index] = wait;
+            return step;
+        }
         if self.reserve_proposals(lock, records, build, is_retry) {
             (wait.since_us, wait.is_blocked) = (now_us, false);
         }
@@ -389,6 +397,9 @@ impl Voting {
             return context.header.timers.stop(Timer::Claim);
         }
         for proposal in self.claims.proposals.iter().filter(|proposal| proposal.is_reserved.is_none()) {
+            if context.header.batch.as_deref().is_some_and(batch::has_unknown_cap) && context.try_dissolve_batch() {
+                return;
+            }
             self.candidates.adopt_caps(proposal.check, &proposal.claim);
         }
         let (mut due_us, mut refused_hashes) = (u64::MAX, SmallVec::<[_; 1]>::new());

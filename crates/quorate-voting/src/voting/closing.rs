@@ -6,7 +6,7 @@ use quorate_types::RefusalReason;
 use crate::context::Context;
 
 /// Most intents land without one.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Closing {
     /// What clients and peers have told of the request before the close.
     request: RefusedRequest,

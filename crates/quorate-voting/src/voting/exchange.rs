@@ -2,9 +2,9 @@
 //!
 //! Each ballot is sent once, in compact form. Everything beyond that takes tokens from the shard's retry budget.
 
-use quorate_rules::{ClaimNumber, IntentKind, Record, Vote};
+use quorate_rules::{ClaimNumber, IntentKind, MemberBinding, Record, Vote};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome};
-use quorate_wire::{LandingReport, Message, VoteCheck};
+use quorate_wire::{LandingReport, Message, RequestTag, VoteCheck};
 
 use super::candidates::{Candidate, Candidates};
 use super::records::Records;
@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::retry_budget::Urgency;
 use crate::timer::Timer;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Exchange {
     /// The compact messages that match no version known here.
     unmatched: CompactMessages,
@@ -31,6 +31,17 @@ pub struct Exchange {
 impl Exchange {
     pub fn new(unmatched: CompactMessages) -> Self {
         Self { unmatched, ..Self::default() }
+    }
+
+    /// Turns the messages about a batch's representative into those about the member with `binding` and `request_tag`.
+    pub fn replace_member(&mut self, binding: MemberBinding<VoteCheck>, request_tag: RequestTag) {
+        for message in &mut self.unmatched {
+            message.check = binding.version.expect("a message has bound every member");
+            match &mut message.content {
+                CompactContent::Vote { claim, .. } => *claim = claim.and(binding.claim),
+                CompactContent::Outcome(report) => report.request_tag = request_tag,
+            }
+        }
     }
 
     pub fn get_query_id(&self, executor: ExecutorIndex) -> u32 {

@@ -5,6 +5,7 @@ mod candidates;
 mod claims;
 mod closing;
 mod exchange;
+mod members;
 mod policy;
 mod pool;
 mod prover;
@@ -49,13 +50,14 @@ const MIN_DEADLINE_REDUCTION_US: u64 = 1_000_000;
 
 /// Bytes that may be sent although no request has a certificate. The rounds go on until one has, which gives the outcome
 /// its token and label.
+#[derive(Clone)]
 struct OpenAttribution {
     byte_certificate: Certificate,
     /// The block in which the ledger has accepted this executor's transmission.
     receipt: Option<BlockTime>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Voting {
     candidates: Candidates,
     build_plan: BuildPlan,
@@ -137,19 +139,13 @@ impl Voting {
         }
     }
 
-    pub fn handle_peer_request(
-        &mut self,
-        context: &mut Context,
-        sender: ExecutorIndex,
-        request: Request,
-        is_ingress: bool,
-    ) {
+    pub fn handle_peer_request(&mut self, context: &mut Context, candidate: Candidate, is_ingress: bool) {
+        let Candidate { ref request, sender, .. } = candidate;
         // A copy that has expired on its arrival does not cut short a request that can still land.
         if !is_ingress && context.is_open() && context.now_us >= context.to_monotonic_us(request.deadline_ms) {
             return;
         }
         context.header.update_deadline(request.deadline_ms);
-        let candidate = Candidate::new(context.queries, request, sender);
         let added =
             self.candidates.add_candidate(context, candidate, self.records.get_tally(), self.records.is_closed());
         if let Some(candidate) = added.filter(|_| is_ingress) {

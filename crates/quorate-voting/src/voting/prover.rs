@@ -12,6 +12,7 @@ use crate::timer::Timer;
 use crate::undecided::MemberWait;
 
 /// It lasts for one view.
+#[derive(Clone)]
 pub struct Prover {
     states: MemberStates,
     /// The proposal that was last sent. Without one, the question is for the members' closes.

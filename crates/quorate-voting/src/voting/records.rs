@@ -13,7 +13,7 @@ use super::closing::Closing;
 use crate::Event;
 use crate::context::Context;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Records {
     tally: Tally,
     /// When each executor's newest ballot arrived.
@@ -194,6 +194,21 @@ impl Records {
             Some(closing) if closing.get_state().is_some() => closing.leave_shard(context),
             _ => context.shared.unfinished.unassign_intent(candidates.get_token()),
         }
+    }
+
+    /// Turns the records of a batch's representative into those of the member with `version`.
+    pub fn replace_version(&mut self, version: Version) {
+        self.tally.replace_version(version);
+        self.unsynced.replace_version(version);
+    }
+
+    /// Counts a copy in the log epoch of its original.
+    pub fn join_log_epoch(&self, context: &mut Context) {
+        self.log_epoch.into_iter().for_each(|epoch| context.shared.epoch_intent_counts[epoch as usize % 2] += 1);
+    }
+
+    pub fn forget_log_epoch(&mut self) {
+        self.log_epoch = None;
     }
 
     fn leave_log_epoch(&mut self, context: &mut Context) {

@@ -29,7 +29,7 @@ enum Step {
     AwaitingCloses,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Termination {
     step: Step,
     /// The followed slot at which this executor stops waiting for others.
@@ -94,6 +94,13 @@ impl Termination {
         if self.step == Step::Passive {
             let round_trips_us = 3 * context.shared.cluster.max_round_trip_us + context.compute_reply_timeout_us();
             context.header.timers.set(Timer::Termination, context.now_us + round_trips_us);
+        }
+    }
+
+    /// Gives a copy a turn of its own if its original waits for one.
+    pub fn join_queue(&self, context: &mut Context) {
+        if self.step == Step::Queued {
+            context.shared.termination_queue.push_back(context.index);
         }
     }
 

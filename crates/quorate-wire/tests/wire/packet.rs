@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use quorate_rules::Incarnations;
 use quorate_types::{ExecutorSet, IntentKey, Priority, Request, RequestFlags};
-use quorate_wire::{Delivery, Frame, Heartbeat, Message, PacketCodec};
+use quorate_wire::{BatchMessage, Delivery, Frame, Heartbeat, Message, PacketCodec, TieBreaker};
 
 use crate::golden_vectors::{encode_frame, list_frames};
 use crate::strategies::create_config;
@@ -100,6 +100,68 @@ fn create_request(address_numbers: &[u32]) -> Frame {
         metadata: quorate_types::RequestMetadata::new(&intent_id, None, None),
     };
     Frame::Message(Message::Request { request, is_ingress: true })
+}
+
+fn create_request_batch(frames: &[Frame]) -> Frame {
+    let to_request = |frame: &Frame| match frame {
+        Frame::Message(Message::Request { request, .. }) => request.clone(),
+        _ => panic!("frame={frame:?}, expected a request"),
+    };
+    let (tie_breaker, members) = (TieBreaker::from_key(IntentKey([9; 16])), frames.iter().map(to_request).collect());
+    Frame::Message(Message::Batch(BatchMessage::Requests { is_ingress: true, tie_breaker, members }))
+}
+
+fn expand_frames(frames: Vec<Frame>) -> Vec<Frame> {
+    let expand_frame = |frame| match frame {
+        Frame::Message(Message::Batch(batch)) => {
+            Vec::from_iter((0..batch.count_members()).map(|position| Frame::Message(batch.expand_message(position))))
+        }
+        frame => vec![frame],
+    };
+    frames.into_iter().flat_map(expand_frame).collect()
+}
+
+#[test]
+fn batch_of_requests_arrives_whole_or_in_parts_that_fit_a_fragmented_packet() {
+    for (address_count, expected_packet_count) in [(2, 1), (10, 2), (120, 16)] {
+        let mut pair = Pair::new();
+        pair.define_addresses(&[0]);
+        let list_addresses = |index: u32| Vec::from_iter((0..address_count).map(|offset| offset * (1_000 + index)));
+        let requests = Vec::from_iter((0..32).map(|index| create_request(&list_addresses(index))));
+        let packets = pair.encode_frames(SENDER, &[create_request_batch(&requests)]);
+        assert_eq!(packets.len(), expected_packet_count, "address_count={address_count}");
+        assert!(packets.iter().all(|packet| packet.len() <= 8_192));
+        assert_eq!(expand_frames(pair.decode_packets(SENDER, &packets)), requests);
+    }
+}
+
+#[test]
+fn batch_is_split_by_the_shards_of_its_receiver_and_expands_to_the_same_messages() {
+    let requests = Vec::from_iter((0..32).map(|number| create_request(&[number])));
+    let Frame::Message(Message::Batch(mut batch)) = create_request_batch(&requests) else { unreachable!() };
+    let mut parts = Vec::new();
+    while let Some(rest) = batch.split_by_shard(3) {
+        parts.push(std::mem::replace(&mut batch, rest));
+    }
+    parts.push(batch);
+    let mut shard_indexes = Vec::from_iter(parts.iter().map(|part| part.get_prefix(0).to_shard_index(3)));
+    for (part, shard_index) in parts.into_iter().zip(&shard_indexes) {
+        let is_in_shard = |frame: &&Frame| matches!(frame, Frame::Message(each) if each.get_prefix().to_shard_index(3) == *shard_index);
+        let expected = Vec::from_iter(requests.iter().filter(is_in_shard).cloned());
+        assert_eq!(expand_frames(vec![Frame::Message(Message::Batch(part))]), expected);
+    }
+    shard_indexes.sort_unstable();
+    assert_eq!(shard_indexes, [0, 1, 2]);
+}
+
+#[test]
+fn batch_without_members_or_with_too_many_is_malformed() {
+    for member_count in [0, 33] {
+        let members = vec![IntentKey([1; 16]).to_prefix(); member_count];
+        let bytes = encode_frame(&Frame::Message(Message::Batch(BatchMessage::SendNotices { members })));
+        let error = quorate_wire::decode_frame(&mut &bytes[..], 5).unwrap_err();
+        assert_eq!(error.to_string(), format!("member_count={member_count} is out of range"));
+    }
 }
 
 /// Returns packets with literal addresses, definitions, an acknowledgement, references and a compact vote.

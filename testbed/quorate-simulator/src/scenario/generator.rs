@@ -41,6 +41,9 @@ const NO_GRACE_SEED_PERIOD: u64 = 2;
 const DOCUMENT_SEED_PERIOD: u64 = 7;
 /// One seed in this many has long phases instead of independent faults.
 const PHASE_SEED_PERIOD: u64 = 7;
+/// Of this many consecutive seeds, the first few have batches.
+const BATCH_SEED_PERIOD: u64 = 11;
+const BATCH_SEED_COUNT: u64 = 4;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
@@ -66,6 +69,14 @@ pub(super) struct Generator {
 
 impl Scenario {
     pub fn generate(seed: u64) -> Self {
+        let mut scenario = Self::generate_without_batches(seed);
+        if seed % BATCH_SEED_PERIOD < BATCH_SEED_COUNT {
+            scenario.add_batches();
+        }
+        scenario
+    }
+
+    pub fn generate_without_batches(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
         let settings = draw_settings(seed, &mut random);
         let mut generator = Generator {

@@ -1,5 +1,6 @@
 //! A timeline of triggers and faults, followed by a healthy period and the checkers.
 
+mod batches;
 mod episodes;
 mod generator;
 mod phases;

@@ -85,12 +85,15 @@ pub fn await_outcome(world: &mut World, call: CallId) -> Outcome {
     }
 }
 
-/// Expects every guarantee to hold in the scenario of `seed`, with and without the retention's grace.
+/// Expects every guarantee to hold in the scenario of `seed`, with and without batches and the retention's grace.
 pub fn check_seed(seed: u64) {
-    let mut scenario = Scenario::generate(seed);
-    for has_retention_grace in [false, true] {
-        scenario.settings.has_retention_grace = has_retention_grace;
-        assert_eq!(scenario.run().violations, [], "seed={seed} has_retention_grace={has_retention_grace}");
+    let mut scenarios = vec![Scenario::generate_without_batches(seed), Scenario::generate(seed)];
+    scenarios.dedup_by_key(|scenario| scenario.steps.len());
+    for mut scenario in scenarios {
+        for has_retention_grace in [false, true] {
+            scenario.settings.has_retention_grace = has_retention_grace;
+            assert_eq!(scenario.run().violations, [], "seed={seed} has_retention_grace={has_retention_grace}");
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bare_quorum;
+mod batches;
 mod bookkeeping;
 mod builds;
 mod cap_changes;

@@ -22,7 +22,7 @@ pub enum Choice {
     Build(RequestHash),
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Policy {
     /// The round to which the running timers belong.
     timed_round: usize,

@@ -33,7 +33,7 @@ struct KnownCopy {
     time_us: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Submission {
     /// When this executor sends the first copy, if it knows of none by then.
     first_turn: Option<Turn>,
@@ -99,7 +99,7 @@ impl Submission {
             self.was_held = true;
             return context.header.timers.set(Timer::Send, now_us + HELD_TRANSMISSION_INTERVAL_US);
         };
-        context.effects.transactions.push(transaction);
+        context.send_transaction(transaction);
         self.record_send(context);
     }
 
@@ -116,7 +116,9 @@ impl Submission {
         context.report_event(Event::Sent);
         // The receipt of a resend cannot be told from that of an earlier copy.
         if self.send_count == 1 {
-            context.shared.ledger_link.record_send(context.now_us, context.header.key);
+            for key in std::iter::once(context.header.key).chain(context.header.iter_other_keys()) {
+                context.shared.ledger_link.record_send(context.now_us, key);
+            }
         }
         if is_first {
             context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix() });

@@ -1,0 +1,74 @@
+//! Passes a peer's message about several intents to their batches, and its expansion to any other intent.
+
+use quorate_rules::IntentKind;
+use quorate_types::ExecutorIndex;
+use quorate_wire::{BatchMessage, KeyHead, RequestTag};
+
+use super::batches::{Group, Origin};
+use super::{Shard, SharedQueries};
+use crate::batch::Batch;
+
+impl<W, Q: SharedQueries> Shard<W, Q> {
+    pub(super) fn handle_batch_message(&mut self, sender: ExecutorIndex, message: BatchMessage) {
+        let prefixes = (0..message.count_members()).map(|position| (position, message.get_prefix(position)));
+        if matches!(message, BatchMessage::Requests { .. }) {
+            prefixes.clone().for_each(|(_, prefix)| self.intents.prefetch_bucket(prefix));
+        }
+        let grouping =
+            self.group_items(prefixes, |item, batch, position| permits_item(&message, item, batch, position));
+        grouping.groups.iter().for_each(|group| self.apply_to_group(sender, &message, group));
+        if let BatchMessage::Requests { is_ingress, tie_breaker, mut members } = message {
+            let mut item_indexes = 0..;
+            if !grouping.groups.is_empty() {
+                members.retain(|_| item_indexes.next().is_some_and(|item| grouping.single_indexes.contains(&item)));
+            }
+            let requests = members.into_iter().map(|request| (request, None));
+            return self.start_intents(Origin { sender, is_ingress, tie_breaker: Some(tie_breaker) }, requests, |_| ());
+        }
+        for &item_index in &grouping.single_indexes {
+            self.handle_message(sender, message.expand_message(item_index));
+        }
+    }
+
+    fn apply_to_group(&mut self, sender: ExecutorIndex, message: &BatchMessage, group: &Group) {
+        let concerns_outcome =
+            matches!(message, BatchMessage::Requests { .. } | BatchMessage::OutcomeAcknowledgements { .. });
+        if !concerns_outcome && self.find_batch(group.index).is_some_and(Batch::is_finished) {
+            return;
+        }
+        let index = self.isolate_group(group);
+        if let Some(batch) = self.intents.get_mut(index).and_then(|entry| entry.header.batch.as_deref_mut()) {
+            for (position, item_index) in group.iter_item_indexes().enumerate() {
+                batch.names[position].binding.merge(&message.get_binding(item_index));
+                if let (BatchMessage::Claims { members, .. }, Some(member)) = (message, batch.open.get_mut(position))
+                    && member.claim.is_none()
+                {
+                    let claim = member.claim.insert(members[item_index].2.clone());
+                    // The representative does so for its own.
+                    (position > 0).then(|| self.shared.settlements.avoid_claim(claim));
+                }
+            }
+        }
+        self.deliver_message(sender, message.expand_message(group.get_first_item_index()), Some(index));
+    }
+}
+
+/// Returns whether the item of `message` at `item_index` tells the member at `position` nothing but the representative's
+/// item tells the representative.
+fn permits_item(message: &BatchMessage, item_index: usize, batch: &Batch, position: usize) -> bool {
+    let (name, candidate) = (&batch.names[position], batch.open.get(position).map(|member| &member.candidate));
+    let has_kind = |kind| candidate.is_none_or(|candidate| IntentKind::from_request(&candidate.request) == kind);
+    let is_for_member = match message {
+        BatchMessage::Requests { members, .. } => {
+            members[item_index].key == name.key && candidate.is_none_or(|own| own.request == members[item_index])
+        }
+        BatchMessage::CompactOutcomes { members, .. } => {
+            candidate.is_none_or(|own| RequestTag::from(own.request_hash) == members[item_index].2)
+        }
+        BatchMessage::OutcomeAcknowledgements { members } => members[item_index] == KeyHead::from(name.key),
+        BatchMessage::Claims { kind, members, .. } => members[item_index].0 == name.key && has_kind(*kind),
+        BatchMessage::NoClaims { kind, members, .. } => members[item_index] == name.key && has_kind(*kind),
+        BatchMessage::CompactVotes { .. } | BatchMessage::SendNotices { .. } => true,
+    };
+    is_for_member && (batch.is_finished() || name.binding.permits(&message.get_binding(item_index)))
+}

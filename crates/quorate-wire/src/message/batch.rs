@@ -1,0 +1,184 @@
+//! Messages about several intents. Each only abbreviates one [`Message`] per member, and expands without any state.
+
+use quorate_rules::{ClaimNumber, IntentKind, MAX_MEMBER_COUNT, MemberBinding, MemberSet};
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Request};
+use serde::{Deserialize, Serialize};
+
+use super::{IntentTerms, KeyHead, LandingReport, Message, RequestTag};
+use crate::{Claim, DecodeError, VoteCheck, check_range};
+
+/// Orders the executors that are otherwise equal. The members of a batch share that of the first, also after a split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TieBreaker([u8; 8]);
+
+impl TieBreaker {
+    /// The key's first bytes select the shard.
+    pub fn from_key(key: IntentKey) -> Self {
+        Self(*key.0.last_chunk().expect("a key has 16 bytes"))
+    }
+
+    pub fn get_order(self, index: ExecutorIndex) -> (u8, ExecutorIndex) {
+        (self.0[index], index)
+    }
+}
+
+/// The variants have the fields of the [`Message`] variants that they abbreviate, and 1 to [`MAX_MEMBER_COUNT`] members.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BatchMessage {
+    Requests {
+        is_ingress: bool,
+        tie_breaker: TieBreaker,
+        members: Vec<Request>,
+    },
+    /// `claims` is empty, or has one number per member.
+    CompactVotes {
+        round: u8,
+        follows_skips: bool,
+        excluded: ExecutorSet,
+        members: Vec<(KeyPrefix, VoteCheck)>,
+        claims: Vec<ClaimNumber>,
+    },
+    /// Each member's tag replaces that of `report`.
+    CompactOutcomes {
+        report: LandingReport,
+        members: Vec<(KeyPrefix, VoteCheck, RequestTag)>,
+    },
+    SendNotices {
+        members: Vec<KeyPrefix>,
+    },
+    OutcomeAcknowledgements {
+        members: Vec<KeyHead>,
+    },
+    /// `deadline_ms` is the latest of the members', here and in `NoClaims`. A member's request lowers it.
+    Claims {
+        kind: IntentKind,
+        deadline_ms: u64,
+        is_issuer: bool,
+        members: Vec<(IntentKey, VoteCheck, Claim)>,
+    },
+    NoClaims {
+        kind: IntentKind,
+        deadline_ms: u64,
+        is_scarce: bool,
+        members: Vec<IntentKey>,
+    },
+}
+
+impl BatchMessage {
+    pub fn count_members(&self) -> usize {
+        match self {
+            Self::Requests { members, .. } => members.len(),
+            Self::CompactVotes { members, .. } => members.len(),
+            Self::CompactOutcomes { members, .. } => members.len(),
+            Self::SendNotices { members } => members.len(),
+            Self::OutcomeAcknowledgements { members } => members.len(),
+            Self::Claims { members, .. } => members.len(),
+            Self::NoClaims { members, .. } => members.len(),
+        }
+    }
+
+    pub fn get_prefix(&self, position: usize) -> KeyPrefix {
+        match self {
+            Self::Requests { members, .. } => members[position].key.to_prefix(),
+            Self::CompactVotes { members, .. } => members[position].0,
+            Self::CompactOutcomes { members, .. } => members[position].0,
+            Self::SendNotices { members } => members[position],
+            Self::OutcomeAcknowledgements { members } => members[position].0,
+            Self::Claims { members, .. } => members[position].0.to_prefix(),
+            Self::NoClaims { members, .. } => members[position].to_prefix(),
+        }
+    }
+
+    /// Returns the version and the claim that the message names for a member.
+    pub fn get_binding(&self, position: usize) -> MemberBinding<VoteCheck> {
+        let (version, claim) = match self {
+            Self::CompactVotes { members, claims, .. } => (members[position].1, claims.get(position).copied()),
+            Self::CompactOutcomes { members, .. } => (members[position].1, None),
+            Self::Claims { members, .. } => (members[position].1, Some(members[position].2.compute_number())),
+            Self::Requests { .. }
+            | Self::SendNotices { .. }
+            | Self::OutcomeAcknowledgements { .. }
+            | Self::NoClaims { .. } => return MemberBinding::UNBOUND,
+        };
+        MemberBinding { version: Some(version), claim }
+    }
+
+    /// Returns the message that this one abbreviates for a member.
+    pub fn expand_message(&self, position: usize) -> Message {
+        match *self {
+            Self::Requests { is_ingress, ref members, .. } => {
+                Message::Request { request: members[position].clone(), is_ingress }
+            }
+            Self::CompactVotes { round, follows_skips, excluded, ref members, ref claims } => {
+                let ((prefix, check), claim) = (members[position], claims.get(position).copied());
+                Message::CompactVote { prefix, check, round, follows_skips, excluded, claim }
+            }
+            Self::CompactOutcomes { report, ref members } => {
+                let (prefix, check, request_tag) = members[position];
+                Message::CompactOutcome { prefix, check, report: LandingReport { request_tag, ..report } }
+            }
+            Self::SendNotices { ref members } => Message::SendNotice { prefix: members[position] },
+            Self::OutcomeAcknowledgements { ref members } => {
+                Message::OutcomeAcknowledgement { head: members[position] }
+            }
+            Self::Claims { kind, deadline_ms, is_issuer, ref members } => {
+                let (key, check, claim) = members[position].clone();
+                Message::Claim { terms: IntentTerms { key, kind, deadline_ms }, check, claim: claim.into(), is_issuer }
+            }
+            Self::NoClaims { kind, deadline_ms, is_scarce, ref members } => {
+                Message::NoClaim { terms: IntentTerms { key: members[position], kind, deadline_ms }, is_scarce }
+            }
+        }
+    }
+
+    /// Moves the members of another shard than the first member's to a message of their own, if there are any. Executors
+    /// can differ in their shard counts.
+    pub fn split_by_shard(&mut self, shard_count: usize) -> Option<Self> {
+        let get_shard_index = |position| self.get_prefix(position).to_shard_index(shard_count);
+        let (mut moved, first_index) = (MemberSet::default(), get_shard_index(0));
+        (1..self.count_members()).filter(|&at| get_shard_index(at) != first_index).for_each(|at| moved.insert(at));
+        (moved != MemberSet::default()).then(|| self.extract_members(moved))
+    }
+
+    fn extract_members(&mut self, moved: MemberSet) -> Self {
+        match *self {
+            Self::Requests { is_ingress, tie_breaker, ref mut members } => {
+                Self::Requests { is_ingress, tie_breaker, members: moved.extract_elements(members) }
+            }
+            Self::CompactVotes { round, follows_skips, excluded, ref mut members, ref mut claims } => {
+                let (members, claims) = (moved.extract_elements(members), moved.extract_elements(claims));
+                Self::CompactVotes { round, follows_skips, excluded, members, claims }
+            }
+            Self::CompactOutcomes { report, ref mut members } => {
+                Self::CompactOutcomes { report, members: moved.extract_elements(members) }
+            }
+            Self::SendNotices { ref mut members } => Self::SendNotices { members: moved.extract_elements(members) },
+            Self::OutcomeAcknowledgements { ref mut members } => {
+                Self::OutcomeAcknowledgements { members: moved.extract_elements(members) }
+            }
+            Self::Claims { kind, deadline_ms, is_issuer, ref mut members } => {
+                Self::Claims { kind, deadline_ms, is_issuer, members: moved.extract_elements(members) }
+            }
+            Self::NoClaims { kind, deadline_ms, is_scarce, ref mut members } => {
+                Self::NoClaims { kind, deadline_ms, is_scarce, members: moved.extract_elements(members) }
+            }
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<(), DecodeError> {
+        let member_count = self.count_members();
+        if !(1..=MAX_MEMBER_COUNT).contains(&member_count) {
+            return Err(DecodeError::OutOfRange { field: "member_count", value: member_count });
+        }
+        match self {
+            Self::Requests { members, .. } => members
+                .iter()
+                .try_for_each(|request| check_range("body_bytes", request.body.len(), Request::MAX_BODY_BYTES)),
+            Self::CompactVotes { claims, .. } if ![0, member_count].contains(&claims.len()) => {
+                Err(DecodeError::OutOfRange { field: "claim_count", value: claims.len() })
+            }
+            Self::Claims { members, .. } => members.iter().try_for_each(|(.., claim)| claim.validate()),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Intents that share one state, and the input that separates them.
+
+use quorate_simulator::{ActionKind, CallId, Costs, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
+use quorate_types::{ExecutorIndex, Priority, RequestFlags, TokenId};
+
+use crate::cap_claims::start_capped_world;
+use crate::fixture::*;
+
+/// None of these shares its key prefix.
+const MEMBER_NUMBERS: [u64; 6] = [1, 2, 3, 4, 5, 6];
+
+/// A thread takes the calls together that arrive during its pass.
+fn create_batch_settings() -> Settings {
+    Settings { costs: Costs { pass_ns: 1_000, ..Costs::BUILDS_ONLY }, jitter_us: 0, ..create_settings() }
+}
+
+/// Sends `ingress` the triggers of [`MEMBER_NUMBERS`] in one pass, each as `adapt` returns it.
+fn fire_batch(world: &mut World, ingress: ExecutorIndex, adapt: impl Fn(Trigger) -> Trigger) -> [CallId; 6] {
+    // The idle gateway takes the first call alone.
+    world.fire_trigger(&Trigger { is_query: true, intent_number: 1_000, ..create_trigger(ingress) });
+    MEMBER_NUMBERS.map(|intent_number| {
+        let token = Some(TokenId::from_name(if intent_number % 2 == 0 { "capped" } else { "other" }));
+        world.fire_trigger(&adapt(Trigger { intent_number, token, pin: Pin::Default(-1), ..create_trigger(ingress) }))
+    })
+}
+
+fn find_send_delay_us(world: &World, call: CallId) -> Option<u64> {
+    let intent = &world.get_history().intents[&call.key];
+    intent.sends.iter().map(|send| send.time_us - intent.calls[0].started_us).min()
+}
+
+#[test]
+fn batch_takes_one_vote_message_per_voter_and_each_member_gets_its_own_outcome() {
+    let mut world = start_world(create_batch_settings());
+    for (call, intent_number) in fire_batch(&mut world, A, |trigger| trigger).into_iter().zip(MEMBER_NUMBERS) {
+        let outcome = await_outcome(&mut world, call);
+        let landing = world.get_history().iter_landings(call.key).next().unwrap();
+        assert_eq!((outcome.key, outcome.get_signature()), (call.key, Some(&landing.transaction.to_signature())));
+        assert_eq!(outcome.details.metadata.get_intent_id(), Some(&*intent_number.to_string()));
+        assert_eq!(outcome.get_final_token(), world.get_history().intents[&call.key].calls[0].request.token);
+    }
+    let work = world.get_history().work;
+    assert!(work.vote_message_count >= 3 && work.vote_count == 6 * work.vote_message_count, "work={work:?}");
+    finish_run(&mut world);
+}
+
+#[test]
+fn members_with_a_charge_and_those_without_form_one_batch_each() {
+    let mut world = start_capped_world(create_batch_settings(), 1_000_000);
+    for call in fire_batch(&mut world, A, |trigger| trigger) {
+        let outcome = await_outcome(&mut world, call);
+        let is_capped = outcome.get_final_token() == Some(TokenId::from_name("capped"));
+        assert_eq!(outcome.details.charge.map(|charge| !charge.is_empty()), Some(is_capped));
+        assert_eq!(world.get_history().intents[&call.key].reserved_claims.len(), usize::from(is_capped));
+    }
+    let work = world.get_history().work;
+    assert_eq!(work.vote_count, 3 * work.vote_message_count);
+    finish_run(&mut world);
+}
+
+#[test]
+fn refused_or_contested_member_delays_no_other() {
+    let measure_delay_us = |bad_number: Option<u64>, is_contested: bool| {
+        let mut world = start_world(create_batch_settings());
+        let calls = fire_batch(&mut world, A, |trigger| match Some(trigger.intent_number) == bad_number {
+            true if !is_contested => Trigger { action: ActionKind::HealthyLiquidation, ..trigger },
+            _ => trigger,
+        });
+        for intent_number in bad_number.into_iter().filter(|_| is_contested) {
+            world.fire_trigger(&Trigger { intent_number, ..create_trigger(C) });
+        }
+        world.run_for(SECOND);
+        finish_run(&mut world);
+        let others = calls.into_iter().zip(MEMBER_NUMBERS).filter(|&(_, number)| Some(number) != bad_number);
+        others.map(|(call, _)| find_send_delay_us(&world, call).unwrap()).max().unwrap()
+    };
+    // A sync takes a random time.
+    let max_delay_us = measure_delay_us(None, false) + 2 * MS;
+    for (bad_number, is_contested) in [(1, false), (4, false), (1, true), (4, true)] {
+        let delay_us = measure_delay_us(Some(bad_number), is_contested);
+        assert!(delay_us <= max_delay_us, "bad_number={bad_number} is_contested={is_contested} delay_us={delay_us}");
+    }
+}
+
+#[test]
+fn vote_for_other_bytes_of_one_member_counts_for_the_others_only() {
+    // The vote arrives after the build at the ingress, and before it at the slow executor.
+    for slow_index in [A, C] {
+        let mut world = start_world(create_batch_settings());
+        kill_executors(&mut world, &[D, E]);
+        world.apply_fault(FaultKind::CorruptInput.with_targets([B]));
+        world.apply_fault(FaultKind::SlowBuild { delay_us: 4 * MS }.with_targets([slow_index]));
+        world.run_for(2 * SECOND);
+        // Only a liquidation reads the wrong price.
+        let calls = fire_batch(&mut world, A, |trigger| match trigger.intent_number {
+            3 => trigger,
+            _ => Trigger { action: ActionKind::Instructions, ..trigger },
+        });
+        world.run_for(SECOND);
+        assert_eq!(calls.map(|call| find_send_delay_us(&world, call).is_some()), [true, true, false, true, true, true]);
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_batch_lands_no_member_twice() {
+    for (delay_ms, targets) in (0..24).flat_map(|delay_ms| [(delay_ms, &[A][..]), (delay_ms, &[A, B, C])]) {
+        let mut world = start_capped_world(create_batch_settings(), 1_000_000);
+        fire_batch(&mut world, A, |trigger| trigger);
+        world.run_for(delay_ms * MS);
+        let fault = world.apply_fault(FaultKind::PowerLoss.with_targets(targets.iter().copied()));
+        world.undo_fault(fault);
+        world.await_quiescence().unwrap();
+        for call in fire_batch(&mut world, B, |trigger| Trigger { action: ActionKind::Instructions, ..trigger }) {
+            await_outcome(&mut world, call);
+            assert!(world.get_history().iter_landings(call.key).count() <= 1, "delay_ms={delay_ms}");
+        }
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn executor_that_stops_during_the_sync_of_a_batch_sends_no_vote() {
+    let mut world = start_world(create_batch_settings());
+    kill_executors(&mut world, &[D, E]);
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 30 * MS }.with_targets([C]));
+    world.run_for(SECOND);
+    let calls = fire_batch(&mut world, A, |trigger| trigger);
+    world.run_for(15 * MS);
+    world.set_stopped(to_set(&[C]), true);
+    world.run_for(SECOND);
+    assert!(calls.iter().all(|call| world.get_history().intents[&call.key].votes.iter().any(|vote| vote.voter == C)));
+    assert_eq!(calls.map(|call| world.get_history().intents[&call.key].sends.len()), [0; 6]);
+    finish_run(&mut world);
+}
+
+#[test]
+fn higher_priority_is_built_first() {
+    let mut world = start_world(create_batch_settings());
+    world.apply_fault(FaultKind::SlowBuild { delay_us: MS }.with_targets(ALL));
+    let mut fire_trigger = |intent_number, priority, window_ms| {
+        let flags = RequestFlags { priority, ..RequestFlags::default() };
+        world.fire_trigger(&Trigger { intent_number, flags, window_ms, pin: Pin::Default(-1), ..create_trigger(A) })
+    };
+    let low_calls = Vec::from_iter((0..200).map(|index| fire_trigger(8 * index, Priority::Low, 400)));
+    let high_call = fire_trigger(1, Priority::High, 450);
+    world.run_for(SECOND);
+    let high_us = find_send_delay_us(&world, high_call).unwrap();
+    let earlier_count = low_calls.iter().filter(|&&call| find_send_delay_us(&world, call).unwrap() < high_us).count();
+    assert!(earlier_count < 100, "earlier_count={earlier_count}");
+    finish_run(&mut world);
+}
