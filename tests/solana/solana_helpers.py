@@ -238,7 +238,7 @@ class Cluster:
         return True
 
     def post_intent(self, request: Json, query: str = "", index: int = 0, expected_code: str = "") -> tuple[int, Json]:
-        """As the API asks, it repeats a request that a busy machine has rejected with another code than `expected_code`.
+        """As the API asks, it repeats a request that a busy machine rejects with another code than `expected_code`.
         That counts as one transient refusal."""
         codes: list[str] = []
 
