@@ -9,9 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::{ptr, slice};
 
-use zeroize::Zeroize;
-
-use self::predictions::{ELEMENT_BYTES, LANE_COUNT, Lane, PredictingHasher};
+use self::predictions::{ELEMENT_BYTES, LANE_COUNT, Lane, PredictingHasher, erase_secret};
 
 type Lanes<T> = [T; LANE_COUNT];
 type Element = [u8; ELEMENT_BYTES];
@@ -118,7 +116,7 @@ pub unsafe extern "C" fn SHA512Final(output: *mut [u8; 64], state: *mut c_void) 
     let mut digest = HASHER.with_borrow_mut(|hasher| hasher.finish_hash(get_lane));
     // SAFETY: the caller guarantees `output`.
     unsafe { output.write(digest.0) };
-    digest.zeroize();
+    erase_secret(&mut digest.0);
 }
 
 /// # Safety

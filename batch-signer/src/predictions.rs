@@ -6,7 +6,6 @@
 use commonware_cryptography::sha512::Digest;
 use commonware_cryptography::{Hasher, Sha512};
 use commonware_parallel::Sequential;
-use zeroize::Zeroize;
 
 pub const LANE_COUNT: usize = 8;
 /// The length of a seed, of the second half of its digest, of a point and of a public key.
@@ -31,9 +30,18 @@ pub struct PredictingHasher {
     miss_count: usize,
 }
 
+/// `Zeroize` writes one byte at a time, which took a twentieth of a signature's time.
+pub fn erase_secret(bytes: &mut [u8]) {
+    bytes.fill(0);
+    zeroize::optimization_barrier(bytes);
+}
+
 /// Only the first element of an input can be secret.
 fn clear_input(input: &mut Vec<u8>) {
-    input.iter_mut().take(ELEMENT_BYTES).for_each(Zeroize::zeroize);
+    match input.first_chunk_mut::<ELEMENT_BYTES>() {
+        Some(element) => erase_secret(element),
+        None => erase_secret(input),
+    }
     input.clear();
 }
 
@@ -91,7 +99,9 @@ impl PredictingHasher {
     }
 
     fn replace_digests(&mut self, digests: Vec<Digest>) {
-        std::mem::replace(&mut self.predicted_digests, digests).iter_mut().for_each(Zeroize::zeroize);
+        std::mem::replace(&mut self.predicted_digests, digests)
+            .iter_mut()
+            .for_each(|digest| erase_secret(&mut digest.0));
     }
 }
 

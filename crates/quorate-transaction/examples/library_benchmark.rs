@@ -38,10 +38,14 @@ fn compare_signers() {
     let graviola = graviola::signing::eddsa::Ed25519SigningKey::from_bytes(&seed).expect("the seed has 32 bytes");
     let dalek = ed25519_dalek::SigningKey::from_bytes(&seed);
     assert_eq!([graviola.sign(&message), dalek.sign(&message).to_bytes()], [aws_lc.sign_message(&message).0; 2]);
+    let wrapper = aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(&seed).expect("the seed has 32 bytes");
     compare_candidates(&[
-        ("sign, aws-lc-rs", &|_| _ = black_box(aws_lc.sign_message(black_box(&message)))),
+        ("sign, aws-lc", &|_| _ = black_box(aws_lc.sign_message(black_box(&message)))),
+        ("sign, aws-lc-rs", &|_| _ = black_box(wrapper.sign(black_box(&message)))),
         ("sign, graviola", &|_| _ = black_box(graviola.sign(black_box(&message)))),
         ("sign, ed25519-dalek", &|_| _ = black_box(dalek.sign(black_box(&message)))),
+        ("sign nothing, aws-lc", &|_| _ = black_box(aws_lc.sign_message(black_box(&[])))),
+        ("sign nothing, graviola", &|_| _ = black_box(graviola.sign(black_box(&[])))),
     ]);
     println!("crypto_mb: {:?}", check_batch_signer());
     let jobs = [(&aws_lc, &message[..]); 8];

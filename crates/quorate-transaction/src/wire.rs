@@ -36,7 +36,12 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the shortest LEB128 form of a `T`. For `u16` this is Solana's compact-u16.
+    #[inline]
     pub fn read_varint<T: TryFrom<u64>>(&mut self) -> Option<T> {
+        if let [byte @ ..0x80, rest @ ..] = self.0 {
+            self.0 = rest;
+            return T::try_from((*byte).into()).ok();
+        }
         let mut value = 0;
         for shift in (0..u64::BITS).step_by(7) {
             let byte = self.read_u8()?;
@@ -62,6 +67,7 @@ impl<'a> Reader<'a> {
     }
 }
 
+#[inline]
 pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);

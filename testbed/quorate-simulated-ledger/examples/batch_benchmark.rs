@@ -64,7 +64,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for result in &results {
             jobs.push((&fee_payer, parse_transaction(&result.as_ref().map_err(|error| *error)?.bytes)?.message));
         }
-        let (sign_us, _) = measure_us(|| jobs.chunks(MAX_BATCH_SIZE).for_each(|jobs| _ = black_box(sign_messages(jobs))));
+        let (sign_us, _) =
+            measure_us(|| jobs.chunks(MAX_BATCH_SIZE).for_each(|jobs| _ = black_box(sign_messages(jobs))));
         for (list, duration_us) in durations_us.iter_mut().zip([validate_us, build_us, sign_us, build_us - sign_us]) {
             list.push(duration_us);
         }

@@ -8,11 +8,12 @@ use quorate_types::RefusalReason;
 use solana_address::Address;
 use solana_instruction::{AccountMeta, Instruction};
 
+use crate::body::InputBuffer;
 use crate::message::KeySet;
 use crate::message::compute_budget::{FRAME_COMPUTE_UNITS, get_default_compute_units};
 use crate::message::memo_cost::estimate_memo_units;
 use crate::programs::MEMO_PROGRAM;
-use crate::strategy::create_instruction;
+use crate::strategy::{create_instruction, create_plan};
 use crate::wire::{Reader, write_prefixed_bytes, write_varint};
 use crate::{
     MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, PinnedState, Plan,
@@ -30,10 +31,11 @@ const KEY_INDEX_MASK: u8 = 0x3f;
 #[derive(Clone, Copy, Debug)]
 pub struct InstructionsStrategy;
 
-pub fn encode_input(
+pub(crate) fn encode_input(
     instructions: &[Instruction],
     lookup_tables: &[Address],
-) -> Result<(Vec<Address>, Vec<u8>), ValidationError> {
+    InputBuffer { addresses, parameters }: &mut InputBuffer,
+) -> Result<(), ValidationError> {
     ValidationError::check_size("the length of lookup_tables", lookup_tables.len(), MAX_ACCOUNT_COUNT)?;
     ValidationError::check_size("the length of instructions", instructions.len(), MAX_INSTRUCTION_COUNT)?;
     let payload_bytes =
@@ -41,18 +43,18 @@ pub fn encode_input(
     ValidationError::check_size("the size of instructions in bytes", payload_bytes, MAX_TRANSACTION_BYTES)?;
 
     let mut keys = KeySet::new();
-    let mut parameters = Vec::with_capacity(payload_bytes + 8);
     parameters.extend([lookup_tables.len() as u8, instructions.len() as u8]);
     for instruction in instructions {
         parameters.push(keys.insert(&instruction.program_id)?);
-        write_varint(&mut parameters, instruction.accounts.len() as u64);
+        write_varint(parameters, instruction.accounts.len() as u64);
         for account in &instruction.accounts {
             let flags = u8::from(account.is_signer) * SIGNER_FLAG + u8::from(account.is_writable) * WRITABLE_FLAG;
             parameters.push(flags | keys.insert(&account.pubkey)?);
         }
-        write_prefixed_bytes(&mut parameters, &instruction.data);
+        write_prefixed_bytes(parameters, &instruction.data);
     }
-    Ok((lookup_tables.iter().chain(keys.get_keys().iter().copied()).copied().collect(), parameters))
+    addresses.extend(lookup_tables.iter().chain(keys.get_keys().iter().copied()));
+    Ok(())
 }
 
 /// One instruction of the parameters.
@@ -92,22 +94,23 @@ impl<'a> Iterator for InputReader<'a> {
 
 pub fn decode_input(input: StrategyInput<'_>) -> Option<Plan> {
     let mut input = InputReader::new(input)?;
-    let mut instructions = Vec::with_capacity(input.instruction_count);
+    let mut plan = create_plan();
+    plan.lookup_tables.extend_from_slice(input.lookup_tables);
     for _ in 0..input.instruction_count {
         let encoded = input.next()?;
         let mut instruction = create_instruction(*encoded.program_id);
         instruction.data.extend_from_slice(encoded.data);
-        for byte in encoded.accounts {
-            let pubkey = *input.keys.get(usize::from(byte & KEY_INDEX_MASK))?;
-            instruction.accounts.push(AccountMeta {
-                pubkey,
-                is_signer: byte & SIGNER_FLAG != 0,
-                is_writable: byte & WRITABLE_FLAG != 0,
-            });
+        if encoded.accounts.iter().any(|byte| usize::from(byte & KEY_INDEX_MASK) >= input.keys.len()) {
+            return None;
         }
-        instructions.push(instruction);
+        instruction.accounts.extend(encoded.accounts.iter().map(|byte| AccountMeta {
+            pubkey: input.keys[usize::from(byte & KEY_INDEX_MASK)],
+            is_signer: byte & SIGNER_FLAG != 0,
+            is_writable: byte & WRITABLE_FLAG != 0,
+        }));
+        plan.instructions.push(instruction);
     }
-    input.reader.0.is_empty().then(|| Plan { instructions, lookup_tables: input.lookup_tables.to_vec() })
+    input.reader.0.is_empty().then_some(plan)
 }
 
 /// Returns the lookup tables, and the distinct keys of the instructions.

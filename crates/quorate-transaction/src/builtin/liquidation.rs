@@ -5,7 +5,7 @@ use solana_address::Address;
 use solana_instruction::AccountMeta;
 
 use super::exchange::{push_common_accounts, start_instruction, subtract_slippage};
-use super::valuation::{add_values, read_registry, scale_value, select_lookup_tables};
+use super::valuation::{add_values, read_registry, scale_value, start_plan};
 use super::{ASSET_REGISTRY, AssetRegistry, BASIS_POINTS, Balance, LENDING_PROGRAM, Position, PricedAsset, Swap};
 use crate::programs::CLOCK_SYSVAR;
 use crate::{PinnedState, Plan, Strategy, StrategyInput};
@@ -91,15 +91,15 @@ impl Strategy for LiquidationStrategy {
                 [asset.reserve, asset.reserve_vault, asset.fee_vault].map(|address| AccountMeta::new(address, false)),
             );
         }
-        let mut instructions = Vec::with_capacity(3);
-        instructions.extend([refresh, liquidation]);
+        let mut plan = start_plan(&registry, balance_count);
+        plan.instructions.extend([refresh, liquidation]);
         if collateral.asset.mint != debt.asset.mint {
             let owner = position.owner;
             let swap =
                 Swap { authority, account: address, owner, sell: collateral, buy: debt, sell_amount: min_proceeds };
-            instructions.push(swap.into_instruction()?);
+            plan.instructions.push(swap.into_instruction()?);
         }
-        Ok(Plan { instructions, lookup_tables: select_lookup_tables(&registry, balance_count) })
+        Ok(plan)
     }
 }
 

@@ -5,8 +5,9 @@ use smallvec::SmallVec;
 use solana_address::Address;
 use solana_instruction::AccountMeta;
 
-use super::valuation::{add_values, read_registry, scale_value, select_lookup_tables};
+use super::valuation::{add_values, read_registry, scale_value, start_plan};
 use super::{BASIS_POINTS, MAX_BALANCE_COUNT, Portfolio, PricedAsset, Swap};
+use crate::body::InputBuffer;
 use crate::{PinnedState, Plan, Strategy, StrategyInput, TargetWeight};
 
 pub const NAME: &str = "rebalance";
@@ -22,9 +23,10 @@ type TargetWeights = SmallVec<[TargetWeight; MAX_BALANCE_COUNT]>;
 pub struct RebalanceStrategy;
 
 /// The addresses are the portfolio and the mints; the parameters are the weights as `u16`.
-pub fn encode_input(portfolio: &Address, target_weights: &[TargetWeight]) -> (Vec<Address>, Vec<u8>) {
-    let addresses = [*portfolio].into_iter().chain(target_weights.iter().map(|target| target.mint));
-    (addresses.collect(), target_weights.iter().flat_map(|target| target.weight_bps.to_le_bytes()).collect())
+pub(crate) fn encode_input(portfolio: &Address, target_weights: &[TargetWeight], input: &mut InputBuffer) {
+    input.addresses.push(*portfolio);
+    input.addresses.extend(target_weights.iter().map(|target| target.mint));
+    input.parameters.extend(target_weights.iter().flat_map(|target| target.weight_bps.to_le_bytes()));
 }
 
 pub fn decode_input(input: StrategyInput<'_>) -> Option<(Address, TargetWeights)> {
@@ -133,7 +135,7 @@ impl Strategy for RebalanceStrategy {
 
         // Each swap brings one of its assets to its target, so the loop ends.
         let tolerance = scale_value(total_value, TOLERANCE_BPS, BASIS_POINTS)?;
-        let mut instructions = Vec::with_capacity(allocations.len());
+        let mut plan = start_plan(&registry, allocations.len());
         while let Some((sell_index, buy_index)) = choose_swap(&allocations, tolerance) {
             let value = compute_excess(&allocations[sell_index]).min(compute_deficit(&allocations[buy_index]));
             allocations[sell_index].value -= value;
@@ -142,13 +144,13 @@ impl Strategy for RebalanceStrategy {
             let (authority, sell_amount) = (AccountMeta::new(state.get_fee_payer(), true), sell.compute_amount(value)?);
             if sell_amount > 0 {
                 let swap = Swap { authority, account: address, owner: portfolio.owner, sell, buy, sell_amount };
-                instructions.push(swap.into_instruction()?);
+                plan.instructions.push(swap.into_instruction()?);
             }
         }
-        if instructions.is_empty() {
+        if plan.instructions.is_empty() {
             let detail = format_args!("portfolio {address} is within {tolerance} micro-dollars of its targets");
             return Err(state.describe_refusal(RefusalReason::PortfolioBalanced, detail));
         }
-        Ok(Plan { instructions, lookup_tables: select_lookup_tables(&registry, allocations.len()) })
+        Ok(plan)
     }
 }

@@ -1,16 +1,26 @@
 //! Integer conversions between token amounts and micro-dollars. Every division rounds down.
 
 use quorate_types::RefusalReason::{self, InvalidAccount};
-use solana_address::Address;
 
 use super::{ASSET_REGISTRY, Asset, AssetRegistry, OraclePrice};
-use crate::PinnedState;
+use crate::strategy::create_plan;
+use crate::{PinnedState, Plan};
 
 /// The basis points in a whole.
 pub const BASIS_POINTS: u64 = 10_000;
 
 /// A legacy message has room for the accounts of this many assets.
 const MAX_LEGACY_ASSET_COUNT: usize = 4;
+
+/// All that fit a `u64`.
+const POWERS_OF_TEN: [u64; 20] = {
+    let (mut powers, mut index) = ([1; 20], 1);
+    while index < powers.len() {
+        powers[index] = 10 * powers[index - 1];
+        index += 1;
+    }
+    powers
+};
 
 /// Returns `value * numerator / denominator`. Only implausible account data can overflow or divide by zero.
 #[inline]
@@ -31,9 +41,11 @@ pub(super) fn read_registry<'a>(state: &PinnedState<'a>) -> Result<AssetRegistry
     AssetRegistry::from_account(state.read_account(&ASSET_REGISTRY)?).ok_or(InvalidAccount)
 }
 
-/// Returns the lookup tables of a plan that uses the accounts of `asset_count` assets.
-pub(super) fn select_lookup_tables(registry: &AssetRegistry<'_>, asset_count: usize) -> Vec<Address> {
-    if asset_count > MAX_LEGACY_ASSET_COUNT { vec![registry.lookup_table] } else { Vec::new() }
+/// Returns a plan without instructions, with the lookup table if it uses the accounts of too many assets.
+pub(super) fn start_plan(registry: &AssetRegistry<'_>, asset_count: usize) -> Plan {
+    let mut plan = create_plan();
+    plan.lookup_tables.extend((asset_count > MAX_LEGACY_ASSET_COUNT).then_some(registry.lookup_table));
+    plan
 }
 
 /// An asset and its price in micro-dollars per whole token.
@@ -62,6 +74,6 @@ impl PricedAsset {
     }
 
     fn compute_units_per_token(&self) -> Result<u64, RefusalReason> {
-        10u64.checked_pow(self.asset.decimals.into()).ok_or(InvalidAccount)
+        POWERS_OF_TEN.get(usize::from(self.asset.decimals)).copied().ok_or(InvalidAccount)
     }
 }

@@ -21,7 +21,7 @@ use crate::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM, instructions};
 use crate::ingress_pins::{PinnedTable, find_pinned_tables};
 use crate::limits::{Policy, PolicyTable, Spending};
 use crate::programs::MEMO_PROGRAM;
-use crate::strategy::{call_strategy, release_instructions};
+use crate::strategy::{call_strategy, release_plan};
 use crate::{
     Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, Rent, SettingsError,
     SlotState, Strategy, StrategyRegistry, TransactionOptions, ValidationError, encode_body,
@@ -142,7 +142,8 @@ impl MessageBuilder {
         // The pinned slot may be unknown yet. The values that depend on it have a fixed size.
         let resolved = self.resolve_body(&BodyView::parse(&body)?, Slot::MAX, token, is_temporary_signer)?;
         if let Action::Instructions { instructions, lookup_tables } = action {
-            let (compiler, budget) = self.prepare_message(&resolved, instructions, || 0)?;
+            let mut compiler = MessageCompiler::new(instructions);
+            let budget = self.prepare_message(&resolved, &mut compiler, || 0)?;
             compiler.check_minimum_size(!lookup_tables.is_empty())?;
             self.check_limits(&resolved, instructions, (&budget, compiler.count_signers()), self.rent)?;
             if self.has_memo_cost && options.compute_unit_limit.is_none() {
@@ -203,8 +204,8 @@ impl MessageBuilder {
             let memo_units = sum_memo_units(&plan.instructions, resolved.compute_unit_limit)?;
             resolved.compute_unit_limit = MAX_COMPUTE_UNIT_LIMIT.min(resolved.compute_unit_limit + memo_units);
         }
-        let (mut compiler, budget) =
-            self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
+        let mut compiler = MessageCompiler::new(&plan.instructions);
+        let budget = self.prepare_message(&resolved, &mut compiler, || pinned.read_fee_estimate())?;
         compiler.keep_static(body.pins.tip_prefixes);
         let mut spending =
             self.check_limits(&resolved, &plan.instructions, (&budget, compiler.count_signers()), state.get_rent())?;
@@ -222,7 +223,7 @@ impl MessageBuilder {
             compiler.compile(blockhash, request.key, &tables)?
         };
         drop(compiler);
-        release_instructions(plan.instructions);
+        release_plan(plan);
 
         let inputs = pinned.get_input_hashes();
         let field_hashes = [
@@ -276,16 +277,16 @@ impl MessageBuilder {
         })
     }
 
-    /// Collects the keys of `instructions`, checks their signers, adds the compute budget where no program can observe
+    /// Collects the keys of the instructions, checks their signers, adds the compute budget where no program can observe
     /// it, and returns the budget that the ledger will apply.
-    #[inline(always)]
     fn prepare_message<'a>(
         &self,
         resolved: &'a ResolvedBody<'_>,
-        instructions: &'a [Instruction],
+        compiler: &mut MessageCompiler<'a>,
         read_fee_estimate: impl FnOnce() -> u64,
-    ) -> Result<(MessageCompiler<'a>, ComputeBudget), ValidationError> {
-        let mut compiler = MessageCompiler::new(&resolved.fee_payer, instructions)?;
+    ) -> Result<ComputeBudget, ValidationError> {
+        compiler.collect_keys(&resolved.fee_payer)?;
+        let instructions = compiler.get_instructions();
         for signer in compiler.iter_other_signers() {
             if self.signers.authorities.contains(signer) {
                 resolved.policy.check_authority(signer)?;
@@ -314,7 +315,7 @@ impl MessageBuilder {
             };
             compiler.add_compute_budget(budget)?;
         }
-        Ok((compiler, budget))
+        Ok(budget)
     }
 
     fn check_limits(

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use quorate_types::IntentKey;
 use smallvec::SmallVec;
 use solana_address::Address;
@@ -26,6 +27,7 @@ use crate::state::LookupTable;
 use crate::wire::{write_prefixed_bytes, write_varint};
 
 const BUDGET_INSTRUCTION_COUNT: usize = 2;
+const BUDGET_INSTRUCTION_BYTES: usize = 20;
 const FEE_PAYER_INDEX: u8 = 0;
 
 /// A transaction with zero signatures, and the positions of the parts that a fingerprint covers.
@@ -35,7 +37,13 @@ pub(super) struct CompiledTransaction {
     pub instructions: Range<usize>,
 }
 
-type KeyIndexes = SmallVec<[u8; MAX_ACCOUNT_COUNT]>;
+type KeyIndexes = ArrayVec<u8, MAX_ACCOUNT_COUNT>;
+/// By key index. It has an entry for every `u8`, so a read needs no bounds check.
+type MessageIndexes = [u8; 256];
+
+fn check_transaction_size(byte_count: usize) -> Result<(), ValidationError> {
+    ValidationError::check_size("the size of the transaction in bytes", byte_count, MAX_TRANSACTION_BYTES)
+}
 
 /// The distinct keys of a message. Bit `i` of a mask stands for the key with index `i` in `keys`.
 pub(super) struct MessageCompiler<'a> {
@@ -54,20 +62,33 @@ pub(super) struct MessageCompiler<'a> {
 /// The keys that one table provides, each as key index and entry index, in message order.
 struct TableLookup {
     table_address: Address,
-    entries: SmallVec<[(u8, u8); MAX_ACCOUNT_COUNT]>,
+    entries: ArrayVec<(u8, u8), MAX_ACCOUNT_COUNT>,
     writable_count: usize,
 }
 
 impl<'a> MessageCompiler<'a> {
-    /// Collects the keys. Fails if there are too many keys or instructions.
+    /// The value has over a kilobyte, so the caller keeps it in place and calls [`Self::collect_keys`].
     #[inline(always)]
-    pub fn new(fee_payer: &'a Address, instructions: &'a [Instruction]) -> Result<Self, ValidationError> {
+    pub fn new(instructions: &'a [Instruction]) -> Self {
+        let [signer_mask, writable_mask, static_mask] = [1 << FEE_PAYER_INDEX; 3];
+        let (keys, references) = (KeySet::new(), SmallVec::new());
+        Self { instructions, keys, signer_mask, writable_mask, static_mask, references, added_budget: None }
+    }
+
+    pub fn get_instructions(&self) -> &'a [Instruction] {
+        self.instructions
+    }
+
+    /// Fails if there are too many keys or instructions.
+    pub fn collect_keys(&mut self, fee_payer: &'a Address) -> Result<(), ValidationError> {
+        let Self { instructions, keys, references, .. } = self;
         if instructions.is_empty() {
             return Err(ValidationError::from_invalid_action("instructions is empty"));
         }
         ValidationError::check_size("the length of instructions", instructions.len(), MAX_INSTRUCTION_COUNT)?;
-        let (mut keys, mut references) = (KeySet::new(), SmallVec::new());
         let [mut signer_mask, mut writable_mask, mut static_mask] = [1 << FEE_PAYER_INDEX; 3];
+        references.resize(instructions.iter().map(|instruction| 1 + instruction.accounts.len()).sum(), 0);
+        let mut references = &mut references[..];
         keys.insert(fee_payer)?;
         for (instruction_index, instruction) in instructions.iter().enumerate() {
             let program_index = keys.insert(&instruction.program_id)?;
@@ -76,17 +97,19 @@ impl<'a> MessageCompiler<'a> {
                 return Err(ValidationError::from_invalid_action(message));
             }
             static_mask |= 1 << program_index;
-            references.push(program_index);
-            for account in &instruction.accounts {
+            let own_references;
+            (own_references, references) = references.split_at_mut(1 + instruction.accounts.len());
+            own_references[0] = program_index;
+            for (reference, account) in own_references[1..].iter_mut().zip(&instruction.accounts) {
                 let key_index = keys.insert(&account.pubkey)?;
                 signer_mask |= u64::from(account.is_signer) << key_index;
                 writable_mask |= u64::from(account.is_writable) << key_index;
-                references.push(key_index);
+                *reference = key_index;
             }
         }
-        reject_reserved_addresses(keys.get_keys().iter().copied())?;
-        static_mask |= signer_mask;
-        Ok(Self { instructions, keys, signer_mask, writable_mask, static_mask, references, added_budget: None })
+        (self.signer_mask, self.writable_mask, self.static_mask) =
+            (signer_mask, writable_mask, static_mask | signer_mask);
+        reject_reserved_addresses(self.keys.get_keys().iter().copied())
     }
 
     /// Returns the signers besides the fee payer.
@@ -137,7 +160,8 @@ impl<'a> MessageCompiler<'a> {
             self.compile(&Hash::default(), IntentKey([0; 16]), tables).map(|compiled| release_buffer(compiled.bytes))
         };
         if !has_lookup_tables {
-            return compile(&[]);
+            self.check_account_count()?;
+            return check_transaction_size(self.compute_legacy_size());
         }
         let keys = self.keys.get_keys().iter().enumerate();
         let entries: Vec<_> =
@@ -145,6 +169,22 @@ impl<'a> MessageCompiler<'a> {
         // A table costs 34 bytes and an entry saves 31, so the smallest message loads either all keys or none.
         let compile_with = |entries| compile(&[LookupTable { entries, ..LookupTable::default() }]);
         compile_with(&[]).or_else(|_| compile_with(&entries))
+    }
+
+    fn check_account_count(&self) -> Result<(), ValidationError> {
+        let name = "the number of distinct accounts, the intent address included,";
+        ValidationError::check_size(name, self.keys.get_keys().len() + 1, MAX_ACCOUNT_COUNT)
+    }
+
+    /// Returns the size of the transaction without lookup tables.
+    fn compute_legacy_size(&self) -> usize {
+        let add_prefix = |length: usize| length + (length | 1).ilog(0x80) as usize + 1;
+        let sizes =
+            self.instructions.iter().map(|each| 1 + add_prefix(each.accounts.len()) + add_prefix(each.data.len()));
+        let instruction_bytes = 1 + self.added_budget.map_or(0, |_| BUDGET_INSTRUCTION_BYTES) + sizes.sum::<usize>();
+        // The intent address and the blockhash follow the header and the keys.
+        let key_bytes = 4 + (self.keys.get_keys().len() + 2) * size_of::<Address>();
+        1 + self.count_signers() * SIGNATURE_BYTES + key_bytes + instruction_bytes
     }
 
     /// Writes a legacy transaction if `tables` is empty, and a version 0 transaction otherwise.
@@ -155,16 +195,15 @@ impl<'a> MessageCompiler<'a> {
         tables: &[LookupTable<'_>],
     ) -> Result<CompiledTransaction, ValidationError> {
         let keys = self.keys.get_keys();
-        let name = "the number of distinct accounts, the intent address included,";
-        ValidationError::check_size(name, keys.len() + 1, MAX_ACCOUNT_COUNT)?;
+        self.check_account_count()?;
         let mut static_keys = self.sort_keys();
-        let mut lookups = SmallVec::<[_; 1]>::new();
+        let mut lookups = SmallVec::<[_; 2]>::new();
         for table in tables {
             lookups.extend(self.extract_lookup(table, &mut static_keys));
         }
 
         // Loaded keys follow the intent address: first the writable keys of all tables, then the read-only ones.
-        let mut message_indexes = [0; MAX_ACCOUNT_COUNT];
+        let mut message_indexes: MessageIndexes = [0; _];
         let writable_entries = lookups.iter().flat_map(|lookup| &lookup.entries[..lookup.writable_count]);
         let readonly_entries = lookups.iter().flat_map(|lookup| &lookup.entries[lookup.writable_count..]);
         let loaded_keys = writable_entries.chain(readonly_entries).map(|(key_index, _)| key_index);
@@ -205,7 +244,8 @@ impl<'a> MessageCompiler<'a> {
                 }
             }
         }
-        ValidationError::check_size("the size of the transaction in bytes", bytes.len(), MAX_TRANSACTION_BYTES)?;
+        debug_assert!(!tables.is_empty() || bytes.len() == self.compute_legacy_size());
+        check_transaction_size(bytes.len())?;
         Ok(CompiledTransaction { bytes, account_keys, instructions })
     }
 
@@ -217,21 +257,33 @@ impl<'a> MessageCompiler<'a> {
     /// the writable ones first. Each of these four classes is sorted by raw bytes.
     fn sort_keys(&self) -> KeyIndexes {
         let keys = self.keys.get_keys();
-        // One integer per key holds its class (2 bits), its first 54 bits and its index (8 bits).
-        let mut ranks = [0u64; MAX_ACCOUNT_COUNT];
-        let ranks = &mut ranks[..keys.len()];
-        for (index, (rank, key)) in ranks.iter_mut().zip(keys).enumerate().skip(1) {
-            let prefix = u64::from_be_bytes(key.as_array().as_chunks().0[0]);
+        // One positive integer per key holds its class (2 bits), its first 23 bits and its index (6 bits).
+        let mut ranks = [i32::MAX; MAX_ACCOUNT_COUNT];
+        for (index, (rank, key)) in ranks.iter_mut().zip(keys).enumerate() {
+            let prefix = u32::from_be_bytes(key.as_array().as_chunks().0[0]);
             let class = (!self.signer_mask >> index & 1) << 1 | !self.writable_mask >> index & 1;
-            *rank = class << 62 | prefix >> 10 << 8 | index as u64;
+            *rank = ((class as u32) << 29 | prefix >> 9 << 6 | index as u32) as i32;
         }
-        ranks[1..].sort_unstable();
-        for tied_ranks in ranks[1..].chunk_by_mut(|left, right| left >> 8 == right >> 8) {
-            if tied_ranks.len() > 1 {
-                tied_ranks.sort_unstable_by_key(|rank| keys[usize::from(*rank as u8)].as_array());
+        ranks[usize::from(FEE_PAYER_INDEX)] = -1;
+        // Counting the lower ranks vectorizes, whereas a sort of random keys mispredicts half of its branches.
+        let mut positions = [0; MAX_ACCOUNT_COUNT];
+        for (positions, own_ranks) in
+            positions.as_chunks_mut::<16>().0.iter_mut().zip(ranks.as_chunks::<16>().0).take(keys.len().div_ceil(16))
+        {
+            for rank in &ranks[..keys.len()] {
+                (0..16).for_each(|index| positions[index] += i32::from(*rank < own_ranks[index]));
             }
         }
-        ranks.iter().map(|rank| *rank as u8).collect()
+        let mut sorted = KeyIndexes::from([0; MAX_ACCOUNT_COUNT]);
+        (0..).zip(&positions[..keys.len()]).for_each(|(index, &position)| sorted[position as usize] = index);
+        sorted.truncate(keys.len());
+        let is_tied = |left: &u8, right: &u8| ranks[usize::from(*left)] >> 6 == ranks[usize::from(*right)] >> 6;
+        if sorted.array_windows().any(|[left, right]| is_tied(left, right)) {
+            sorted
+                .chunk_by_mut(is_tied)
+                .for_each(|tied| tied.sort_unstable_by_key(|index| keys[usize::from(*index)].as_array()));
+        }
+        sorted
     }
 
     /// Removes the keys that `table` provides from `static_keys`. Returns `None` if it provides none.
@@ -242,7 +294,7 @@ impl<'a> MessageCompiler<'a> {
                 entry_indexes[usize::from(key_index)].get_or_insert(entry_index as u8);
             }
         }
-        let mut entries = SmallVec::<[_; MAX_ACCOUNT_COUNT]>::new();
+        let mut entries = ArrayVec::new();
         static_keys.retain(|key_index| {
             let entry_index = entry_indexes[usize::from(*key_index)];
             entry_index.inspect(|entry_index| entries.push((*key_index, *entry_index))).is_none()
@@ -251,7 +303,7 @@ impl<'a> MessageCompiler<'a> {
         (!entries.is_empty()).then_some(TableLookup { table_address: table.address, entries, writable_count })
     }
 
-    fn write_instructions(&self, bytes: &mut Vec<u8>, message_indexes: &[u8; MAX_ACCOUNT_COUNT]) {
+    fn write_instructions(&self, bytes: &mut Vec<u8>, message_indexes: &MessageIndexes) {
         let get_message_index = |key_index: &u8| message_indexes[usize::from(*key_index)];
         bytes.push((self.instructions.len() + self.added_budget.map_or(0, |_| BUDGET_INSTRUCTION_COUNT)) as u8);
         if let Some((key_index, budget)) = &self.added_budget {

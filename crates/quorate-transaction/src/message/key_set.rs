@@ -1,7 +1,7 @@
 //! Assigns indexes to a transaction's distinct account keys without allocating.
 
+use arrayvec::ArrayVec;
 use quorate_types::RefusalReason;
-use smallvec::SmallVec;
 use solana_address::Address;
 
 use super::MAX_ACCOUNT_COUNT;
@@ -10,7 +10,7 @@ use crate::ValidationError;
 /// A hash set with linear probing. At most a quarter of the buckets are used, so a probe ends within 65 steps
 /// whatever the keys are.
 pub(crate) struct KeySet<'a> {
-    keys: SmallVec<[&'a Address; MAX_ACCOUNT_COUNT]>,
+    keys: ArrayVec<&'a Address, MAX_ACCOUNT_COUNT>,
     /// Indexes into `keys`, or `EMPTY_BUCKET`.
     buckets: [u8; 256],
 }
@@ -19,7 +19,7 @@ const EMPTY_BUCKET: u8 = u8::MAX;
 
 impl<'a> KeySet<'a> {
     pub fn new() -> Self {
-        Self { keys: SmallVec::new(), buckets: [EMPTY_BUCKET; 256] }
+        Self { keys: ArrayVec::new(), buckets: [EMPTY_BUCKET; 256] }
     }
 
     /// Returns the keys in the order of first insertion.
@@ -32,7 +32,7 @@ impl<'a> KeySet<'a> {
     pub fn insert(&mut self, key: &'a Address) -> Result<u8, ValidationError> {
         match self.search_buckets(key) {
             Ok(index) => Ok(index),
-            Err(_) if self.keys.len() == MAX_ACCOUNT_COUNT => Err(create_overflow_error(key)),
+            Err(_) if self.keys.is_full() => Err(create_overflow_error(key)),
             Err(bucket) => {
                 let index = self.keys.len() as u8;
                 self.buckets[usize::from(bucket)] = index;

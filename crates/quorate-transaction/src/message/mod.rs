@@ -1,6 +1,6 @@
 //! Solana's legacy and version 0 wire formats, in both directions.
 
-mod buffer_pool;
+pub(crate) mod buffer_pool;
 mod builder;
 mod compiler;
 pub(crate) mod compute_budget;

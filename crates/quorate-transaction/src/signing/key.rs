@@ -10,17 +10,17 @@ use solana_address::Address;
 pub type FeePayer = SigningKey;
 
 /// An Ed25519 key. `journal/signing-library.md` explains the choice of aws-lc-rs.
+#[derive(Clone)]
 pub struct SigningKey {
     pub(super) seed: [u8; 32],
     pub(super) address: Address,
-    key_pair: Ed25519KeyPair,
 }
 
 impl SigningKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let key_pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are an Ed25519 seed");
         let address = Address::try_from(key_pair.public_key().as_ref()).expect("an Ed25519 public key has 32 bytes");
-        Self { seed, address, key_pair }
+        Self { seed, address }
     }
 
     pub fn generate() -> Self {
@@ -33,14 +33,15 @@ impl SigningKey {
         self.address
     }
 
+    /// The wrapper in aws-lc-rs calls the same function, after allocations and an update of a counter that all threads share.
     pub fn sign_message(&self, message: &[u8]) -> Signature {
-        Signature(self.key_pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
-    }
-}
-
-impl Clone for SigningKey {
-    fn clone(&self) -> Self {
-        Self::from_seed(self.seed)
+        let (mut signature, key_pair) = ([0; 64], [self.seed, self.address.to_bytes()]);
+        // SAFETY: the signature and the pair have 64 bytes each. The address was derived from the seed.
+        let result = unsafe {
+            aws_lc_sys::ED25519_sign(signature.as_mut_ptr(), message.as_ptr(), message.len(), key_pair.as_ptr().cast())
+        };
+        assert_eq!(result, 1, "ED25519_sign failed");
+        Signature(signature)
     }
 }
 

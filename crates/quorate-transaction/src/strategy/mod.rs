@@ -11,7 +11,7 @@ mod worker;
 
 pub use determinism::{DeterminismError, check_determinism};
 pub use haltable_thread::defer_halt;
-pub(crate) use instruction_pool::{create_instruction, release_instructions};
+pub(crate) use instruction_pool::{create_instruction, create_plan, release_plan};
 pub use isolation::abort_on_panic_outside_strategies;
 pub(crate) use isolation::call_strategy;
 pub use pinned_state::PinnedState;
