@@ -10,7 +10,8 @@ from .v1.executor_pb2 import Reply
 from .v1.preview_pb2 import Simulation
 
 
-@dataclass(frozen=True, slots=True)
+# A frozen class takes five times as long to construct.
+@dataclass(slots=True, unsafe_hash=True)
 class Submitted:
     """Final: the ledger accepted the transaction in `slot`."""
 
@@ -71,19 +72,21 @@ def list_voters(mask: int, executor_names: tuple[str, ...]) -> tuple[str, ...]:
 
 def decode_reply(reply: Reply, executor_names: tuple[str, ...]) -> Answer | RejectedError:
     answer = reply.answer
+    submitted = answer.submitted
+    if signature := submitted.signature:
+        # `HasField` is slow, and only a zero needs it.
+        has_field = submitted.HasField
+        return Submitted(
+            str(Signature.from_bytes(signature)),
+            submitted.slot,
+            submitted.pinned_slot or (0 if has_field("pinned_slot") else None),
+            list_voters(submitted.voter_mask, executor_names),
+            submitted.conflict if has_field("conflict") else None,
+            submitted.execution_error if submitted.has_failed else None,
+            submitted.fee_lamports or (0 if has_field("fee_lamports") else None),
+            submitted.solana_slot or (0 if has_field("solana_slot") else None),
+        )
     match answer.WhichOneof("status"):
-        case "submitted":
-            submitted = answer.submitted
-            return Submitted(
-                str(Signature.from_bytes(submitted.signature)),
-                submitted.slot,
-                submitted.pinned_slot if submitted.HasField("pinned_slot") else None,
-                list_voters(submitted.voter_mask, executor_names),
-                submitted.conflict if submitted.HasField("conflict") else None,
-                submitted.execution_error if submitted.has_failed else None,
-                submitted.fee_lamports if submitted.HasField("fee_lamports") else None,
-                submitted.solana_slot if submitted.HasField("solana_slot") else None,
-            )
         case "refused":
             return Refused(answer.refused.reason, answer.refused.detail or None)
         case "certified":

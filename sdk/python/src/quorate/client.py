@@ -123,26 +123,28 @@ class Client:
     def _create_submit_call(self, intent: Intent, future: asyncio.Future[Any]) -> tuple[Call, float]:
         """Fixes the time and the pin, so that every copy is the same request. Returns the call and the present time."""
         check_type("intent", intent, Intent)
-        router, tag, (unix_time_ms, now) = self._driver.router, next(self._tags), self._driver.read_clocks()
-        local_time_ms = int(unix_time_ms)
-        if intent.triggered_at_ms is not None:
+        driver, tag = self._driver, next(self._tags)
+        router, (unix_time_ms, now) = driver.router, driver.read_clocks()
+        if intent.triggered_at_ms is None:
+            local_time_ms = int(unix_time_ms)
+        else:
             local_time_ms = check_unsigned("triggered_at_ms", intent.triggered_at_ms, 63)
-            unix_time_ms = now + self._driver.wall_clock.find_offset_ms(local_time_ms)
-        age_ms = max(0, unix_time_ms - local_time_ms)
-        correction_ms = router.clock_offset.get_correction_ms(unix_time_ms - age_ms, now - age_ms)
-        triggered_at_ms = max(0, local_time_ms + correction_ms)
+            unix_time_ms = now + driver.wall_clock.find_offset_ms(local_time_ms)
+        # A comparison takes a fifth of the time of `max`.
+        age_ms = unix_time_ms - local_time_ms if unix_time_ms > local_time_ms else 0
+        triggered_at_ms = local_time_ms + router.clock_offset.get_correction_ms(unix_time_ms - age_ms, now - age_ms)
         bound_slot = parse_intent_id(intent.intent_id)
         named_slot = bound_slot if intent.pinned_slot is None else intent.pinned_slot
         default_pin_slot = router.table.pin_slot if named_slot is None else None
-        encoded = encode_submit(tag, intent, triggered_at_ms, default_pin_slot)
+        encoded = encode_submit(tag, intent, triggered_at_ms if triggered_at_ms > 0 else 0, default_pin_slot)
         window_ms = DEFAULT_WINDOW_MS if intent.window_ms is None else intent.window_ms
         deadline = now + compute_remaining_window_ms(window_ms, local_time_ms, unix_time_ms)
-        on_finish = partial(resolve_future, future)
-        call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
+        call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, partial(resolve_future, future))
         call.allows_backups = local_time_ms <= unix_time_ms + MAX_BACKUP_LEAD_MS and window_ms <= MAX_WINDOW_MS
-        call.has_default_pin = named_slot is None
-        if bound_slot in (None, named_slot):
-            call.pinned_slot = default_pin_slot if named_slot is None else named_slot
+        if named_slot is None:
+            call.has_default_pin, call.pinned_slot = True, default_pin_slot
+        elif bound_slot in (None, named_slot):
+            call.pinned_slot = named_slot
         return call, now
 
     def _start_id_call(

@@ -56,9 +56,9 @@ class Driver:
 
     def check_loop(self) -> None:
         """Raises `RejectedError` unless the caller runs on the event loop that connected the client."""
-        with contextlib.suppress(RuntimeError):
-            if asyncio.get_running_loop() is self.loop:
-                return
+        # Unlike `get_running_loop`, it does not raise without a loop.
+        if asyncio._get_running_loop() is self.loop:
+            return
         advice = "from another thread, pass a coroutine to asyncio.run_coroutine_threadsafe"
         raise RejectedError(400, "wrong_event_loop", f"use the client on the event loop that connected it; {advice}")
 
@@ -80,7 +80,8 @@ class Driver:
                 429, "rate_limited", f"the client has max_in_flight_count={limit} calls without a result"
             )
         self.router.scheduler.start_call(call, now)
-        self._set_timer(call.review_at)
+        if call.review_at < self._timer_at:
+            self._set_timer(call.review_at)
 
     async def call_method(
         self, method: str, request: Message, response_type: type[Response], timeout_ms: float

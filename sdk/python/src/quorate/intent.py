@@ -1,4 +1,4 @@
-"""Intents and their actions."""
+"""Intents and their actions. They are not frozen, which would make their constructors five times as slow."""
 
 import hashlib
 from collections.abc import Mapping, Sequence
@@ -12,7 +12,7 @@ Address = Pubkey | str
 """A `Pubkey`, or its base58 text."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, unsafe_hash=True)
 class Liquidation:
     """Liquidates `position` at the pinned slot's prices."""
 
@@ -20,7 +20,7 @@ class Liquidation:
     version: int | None = None
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, unsafe_hash=True)
 class Rebalance:
     """Trades `portfolio` to its target weights."""
 
@@ -30,7 +30,7 @@ class Rebalance:
     version: int | None = None
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, unsafe_hash=True)
 class Instructions:
     """The bot's own instructions. With a lookup table, the transaction has a version 0 message."""
 
@@ -39,7 +39,7 @@ class Instructions:
     lookup_tables: Sequence[Address] = ()
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, unsafe_hash=True)
 class Custom:
     """An action of a strategy that is compiled into the executors."""
 
@@ -52,7 +52,7 @@ class Custom:
 Action = Liquidation | Rebalance | Instructions | Custom
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, unsafe_hash=True)
 class Intent:
     """One trigger. At most one transaction ever lands for `intent_id`."""
 

@@ -48,6 +48,8 @@ class WallClock:
     def find_offset_ms(self, stamp_ms: float) -> float:
         """Returns the offset at the earliest time at which the clock may have shown `stamp_ms`, or the present one."""
         current = self._current
+        if not self._earlier:
+            return current.offset_ms
         offsets_ms = [
             segment.offset_ms
             for segment in self._earlier

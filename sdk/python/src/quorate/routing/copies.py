@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from .budget import RetryBudget
 from .call import Call
 from .link import Health, Link
-from .link_table import LinkTable
+from .link_table import TURN_LENGTH, LinkTable
+from .route import ROUTE_LIFETIME_MS, Route
 
 # How many healthy executors have a copy of each live intent.
 COPY_COUNT = 2
@@ -46,6 +47,25 @@ class Dispatcher:
         self._table, self.on_output, self.on_datagram = table, on_output, on_datagram
         self.budget = RetryBudget()
         self.statistics = Statistics()
+
+    def send_first_copies(self, call: Call, now: float) -> bool:
+        """Does what `send_call` and `send_backups` do for a new call, but repeats their choice for a like intent."""
+        table, route = self._table, self._table.last_route
+        is_usual = call.is_live and call.allows_backups and call.kind == "submit"
+        key = call.tag // TURN_LENGTH, len(call.encoded) <= MAX_DATAGRAM_BATCH_BYTES
+        if is_usual and route is not None and route.key == key and now < route.ends_at:
+            self.queue_call(call, route.link, now, route.is_counted)
+            for link in route.backup_links:
+                self._queue_backup(call, link)
+            return True
+        if not self.send_call(call, now):
+            return False
+        link, is_counted = table.links[call.waiting.bit_length() - 1], call.counted != 0
+        self.send_backups(call, now)
+        if is_usual and link.health < Health.FAILED:
+            backup_links = [link for link in table.links.values() if link.mask & call.backups]
+            table.last_route = Route(key, now + ROUTE_LIFETIME_MS, link, is_counted, backup_links)
+        return True
 
     def send_call(self, call: Call, now: float) -> bool:
         """Sends the call to the best executor that does not have it.
@@ -113,14 +133,17 @@ class Dispatcher:
         self.statistics.hedge_count += 1
         return True
 
-    def queue_call(self, call: Call, link: Link, now: float) -> None:
+    def queue_call(self, call: Call, link: Link, now: float, is_counted: bool | None = None) -> None:
+        """`is_counted` says whether the call counts as a copy, if that is known."""
         call.waiting |= link.mask
         call.tried |= link.mask
         call.resend_at, call.is_retrying = None, False
         if now >= call.deadline:
             call.late_calls |= link.mask
-        is_alone = self._table.regions[link.index] == link.mask
-        if not link.prefers_datagrams(is_alone, now) or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
+        if is_counted is None:
+            is_alone = self._table.regions[link.index] == link.mask
+            is_counted = not link.prefers_datagrams(is_alone, now) or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES
+        if is_counted:
             call.counted |= link.mask
         call.relies_on_datagrams |= not call.counted
         if call.kind == "submit":

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from ..errors import RejectedError, create_unreachable_error
 from .link import Health, Link
+from .route import Route
 
 # What an executor outside the bot's region adds to its round trip.
 REMOTE_BIAS_MS = 20
@@ -42,6 +43,7 @@ class LinkTable:
         self.ready = self._list_endpoints(Health.STOPPED)
         # The results of `_list_best`, because ranking is slow.
         self._best_links: dict[int, list[Link]] = {}
+        self.last_route: Route | None = None
         unstopped = self._list_endpoints(Health.FAILED)
         nearest = min(self._list_links(unstopped), key=self._get_distance_ms, default=None)
         self.nearest_region = 0 if nearest is None else self.regions[nearest.index] & unstopped

@@ -29,7 +29,7 @@ class Scheduler:
     def start_call(self, call: Call, now: float) -> None:
         """Raises `RejectedError` if no executor will take the call."""
         table, dispatcher = self._table, self._dispatcher
-        if table.has_permanent_error():
+        if not table.ready and table.has_permanent_error():
             raise table.explain_unavailability()
         if call.fixed_index is not None and call.fixed_index not in table.links:
             raise table.explain_unavailability(call.fixed_index)
@@ -41,9 +41,7 @@ class Scheduler:
         dispatcher.statistics.call_count += 1
         if call.fixed_index is not None:
             dispatcher.queue_call(call, table.links[call.fixed_index], now)
-        elif dispatcher.send_call(call, now):
-            dispatcher.send_backups(call, now)
-        else:
+        elif not dispatcher.send_first_copies(call, now):
             self.review_call(call, now)
             return
         self._set_review_time(call, min(call.overdue_at, call.expires_at) if call.is_live else call.expires_at)
