@@ -67,6 +67,9 @@ On a machine with a load average of 120, the fastest batch of eight took 37.6 µ
 costs the same for any number of lanes, so the library is used from three messages on.
 
 Three further checks cover the hash and Intel's code. The archive's hash and the lock file are pinned. A start compares 128 signatures with aws-lc-rs, with every length of the last block and each lane as the longest.
-Each thread then compares one lane of every 64th call before it returns any of its signatures, and a difference ends the use of the library. A defect of one executor could not leak a key even without them, because only its digest leaves it.
+Each thread then compares one lane of every 64th call before it returns any of its signatures, and a difference ends the use of the library. A defect of one executor could not leak a key even without them, because only its digest leaves it. One that a quorum shares
+would be sent until a sample shows it, so the test at the start is the real protection.
+
+An independent tester (a model) reviewed it. 82,688 signatures equalled OpenSSL's, at every length up to 4,199 and on four threads, and a scan of the memory after a call found no secret.
 
 The hash is linked into the library and not into the executor: `commonware-cryptography` has 136 dependencies. The library has a new name, so that neither an executor nor the installer takes the old one for it.

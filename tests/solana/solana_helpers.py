@@ -239,14 +239,14 @@ class Cluster:
 
     def post_intent(self, request: Json, query: str = "", index: int = 0, expected_code: str = "") -> tuple[int, Json]:
         """As the API asks, it repeats a request that a busy machine rejects with another code than `expected_code`.
-        That counts as one transient refusal."""
+        Each series of ten rejections, which takes 2 s, counts as one transient refusal."""
         codes: list[str] = []
 
         def poll_reply() -> tuple[int, Json] | None:
             status, answer = self.call_api(index, f"/v1/intents?{query}", request)
             if (code := answer.get("error", {}).get("code")) not in TRANSIENT_ERROR_CODES - {expected_code}:
                 return status, answer
-            if not codes:
+            if len(codes) % 10 == 0:
                 self.count_answer(code)
             codes.append(code)
             return None

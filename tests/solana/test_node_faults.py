@@ -1,6 +1,7 @@
 """Short runs of the conditions of `run_conditions.py`, and what an executor says while it cannot land an intent."""
 
 import json
+import math
 import os
 import signal
 import time
@@ -46,6 +47,9 @@ def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expect
     finally:
         cluster.run_command("heal")
     assert set(load.check_answers()) == {"submitted"}, load.answers
+    # Each started second of late swaps counts as one transient refusal.
+    for _ in range(math.ceil(list(load.timely_flags.values()).count(False) / load.rate_per_s)):
+        cluster.count_answer("stale_feed")
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ use quorate_types::{IntentKey, Request, RequestFlags};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ACCOUNT_COUNT: usize = 200_000;
-const REQUEST_COUNT: usize = 400_000;
+const REQUEST_COUNT: usize = 200_000;
 const ROUND_SIZE: usize = 400;
 const SLOT: u64 = 1_000;
 

@@ -69,7 +69,7 @@ impl CryptoMb {
         if lane_count != LANE_COUNT as u64 {
             return Err(format!("{LIBRARY_NAME} has no Ed25519 for this CPU, which needs AVX-512 IFMA"));
         }
-        signer.check_known_answers()?;
+        signer.check_known_answers().inspect_err(|error| tracing::error!("{error}"))?;
         Ok(signer)
     }
 
