@@ -36,6 +36,9 @@ A landing is answered only after a quorum has stored it, so any quorum of valid 
 The delay is 1.2 times the sum of the longest round trip to a nearest quorum and 25 ms. The factor covers two clocks that are slewed in opposite directions. Each report names its sender's delay,
 because the topology changes with a rolling restart. With slower links the reports are too old, and the request waits for newer ones instead of guessing.
 
+The first version failed 2 of 1,500 seeds: a clone completed a two-peer start, and the earlier process and the other two peers, all without the ledger, still formed a quorum of reports.
+An executor now reports only while it cannot have missed an epoch, as for the answer "unknown".
+
 Not built: announcing a block when the scanner gets it, which would hide most of the delay behind the scanner's wait and the quorum's sync. An announcement is in no store, so it needs its own argument for restarts.
 
 **What it assumes.** The ingress's monotonic clock counts a pause, as the send lease does. After an uncounted one, the poll still covers the landing unless the node trails too.

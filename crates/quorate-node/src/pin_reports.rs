@@ -72,7 +72,11 @@ impl<W> PinReports<W> {
         last_slot: Option<Slot>,
         tracker: &mut MembershipTracker,
     ) -> ReportedSlots {
-        let own_report = last_slot.map(|last_slot| PinReport { last_slot, answer_delay_ms: self.own_delay_ms });
+        // A side that is cut off from the ledger may have missed an epoch, in which other processes land intents.
+        let may_report = now_us + u64::from(self.own_delay_ms) * 1000 < tracker.get_view().fence_end_us;
+        let own_report = last_slot
+            .filter(|_| may_report)
+            .map(|last_slot| PinReport { last_slot, answer_delay_ms: self.own_delay_ms });
         tracker.set_pin_report(own_report);
         let reports = tracker.iter_pin_reports().chain(own_report.map(|report| (report, now_us)));
         let convert_report = |(report, from_us): (PinReport, u64)| {
