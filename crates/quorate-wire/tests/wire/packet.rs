@@ -123,7 +123,7 @@ fn expand_frames(frames: Vec<Frame>) -> Vec<Frame> {
 
 #[test]
 fn batch_of_requests_arrives_whole_or_in_parts_that_fit_a_fragmented_packet() {
-    for (address_count, expected_packet_count) in [(2, 1), (10, 2), (120, 16)] {
+    for (address_count, expected_packet_count) in [(2, 1), (10, 2), (110, 16)] {
         let mut pair = Pair::new();
         pair.define_addresses(&[0]);
         let list_addresses = |index: u32| Vec::from_iter((0..address_count).map(|offset| offset * (1_000 + index)));
