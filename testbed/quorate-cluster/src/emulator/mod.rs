@@ -11,6 +11,7 @@ mod datagram;
 mod drop_log;
 mod lateness;
 mod ledger_traffic;
+mod pacing;
 mod path;
 mod plan;
 mod poller;

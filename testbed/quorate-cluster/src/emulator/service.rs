@@ -17,6 +17,7 @@ use rand::rngs::SmallRng;
 use crate::emulator::datagram::{DatagramQueue, DatagramRelay, Route};
 use crate::emulator::drop_log::DropLog;
 use crate::emulator::lateness::{Lateness, LatenessRecorder, take_lateness};
+use crate::emulator::pacing::PassPacer;
 use crate::emulator::path::{Path, PathCounters};
 use crate::emulator::plan::{Conditions, PathIndex, Plan, TrafficClass};
 use crate::emulator::poller::Poller;
@@ -69,8 +70,11 @@ impl Emulator {
             (0..get_worker_count()).map(|_| emulator.create_worker(plan.seed)).collect::<io::Result<Vec<_>>>()?;
         emulator.add_datagram_links(plan, &mut workers)?;
         let acceptor = emulator.create_acceptor(plan)?;
+        let worker_count = workers.len();
         for (index, worker) in workers.into_iter().enumerate() {
-            emulator.spawn_thread("relay-worker", Placement::Cpu(index), |is_stopping| worker.run(is_stopping))?;
+            let pacer = PassPacer::new(worker_count);
+            emulator
+                .spawn_thread("relay-worker", Placement::Cpu(index), |is_stopping| worker.run(pacer, is_stopping))?;
         }
         emulator.spawn_thread("relay-acceptor", Placement::Any, |is_stopping| acceptor.run(is_stopping))?;
         Ok(emulator)

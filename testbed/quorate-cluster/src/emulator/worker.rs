@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::emulator::clock::get_time_ns;
 use crate::emulator::datagram::DatagramRelay;
+use crate::emulator::pacing::PassPacer;
 use crate::emulator::poller::{EventSource, Poller};
 use crate::emulator::stream::StreamRelay;
 
@@ -18,11 +19,12 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn run(mut self, is_stopping: &AtomicBool) -> io::Result<()> {
+    pub fn run(mut self, mut pacer: PassPacer, is_stopping: &AtomicBool) -> io::Result<()> {
         quorate_scheduling::request_prompt_wake_ups();
         while !is_stopping.load(Ordering::Relaxed) {
             let deadlines = [self.datagrams.get_deadline_ns(), self.streams.get_deadline_ns()];
-            self.poller.wait_until(deadlines.into_iter().flatten().min())?;
+            let interval_ns = pacer.update_interval_ns(get_time_ns(), self.datagrams.get_received_byte_count());
+            self.poller.wait_until(deadlines.into_iter().flatten().min(), interval_ns)?;
             // Due bytes go first: reads lose nothing by waiting, because arrivals have timestamps.
             self.datagrams.send_due();
             self.streams.expire_timers(get_time_ns());

@@ -132,8 +132,10 @@ impl BodyWriter {
             self.chunk_count += 1;
         }
         let chunk = &mut self.chunks[self.chunk_count - 1];
-        chunk.bodies.put_u16_le(bytes.len() as u16);
-        chunk.bodies.put_slice(bytes);
+        if self.limit_bytes > 0 {
+            chunk.bodies.put_u16_le(bytes.len() as u16);
+            chunk.bodies.put_slice(bytes);
+        }
         chunk.ordinals.end = ordinal + 1;
         result
     }

@@ -68,6 +68,7 @@ pub struct DatagramRelay {
     /// `None` while a read uses them.
     buffers: Option<ReceiveBuffers>,
     queue: DatagramQueue,
+    received_byte_count: u64,
 }
 
 fn create_ledger_route(socket: &Arc<UdpSocket>, destination: SocketAddr, paths: &[Arc<Path>; 2]) -> Route {
@@ -80,7 +81,13 @@ fn create_ledger_route(socket: &Arc<UdpSocket>, destination: SocketAddr, paths: 
 
 impl DatagramRelay {
     pub fn new(queue: DatagramQueue) -> Self {
-        Self { ports: Slab::new(), busy_port_indexes: Vec::new(), buffers: Some(ReceiveBuffers::new()), queue }
+        Self {
+            ports: Slab::new(),
+            busy_port_indexes: Vec::new(),
+            buffers: Some(ReceiveBuffers::new()),
+            queue,
+            received_byte_count: 0,
+        }
     }
 
     /// Relays everything that arrives on `socket` along `route`. Returns the port's index.
@@ -128,6 +135,10 @@ impl DatagramRelay {
     pub fn get_deadline_ns(&self) -> Option<u64> {
         let read_deadlines_ns = self.busy_port_indexes.iter().map(|&index| self.ports[index].read_deadline_ns);
         read_deadlines_ns.chain(self.queue.get_next_send_ns()).min()
+    }
+
+    pub fn get_received_byte_count(&self) -> u64 {
+        self.received_byte_count
     }
 
     pub fn send_due(&mut self) {
@@ -189,6 +200,7 @@ impl DatagramRelay {
             let route = self.find_route(port_index, message.source, poller)?;
             let port = &mut self.ports[port_index];
             port.empty_read_count = 0;
+            self.received_byte_count += message.bytes.len() as u64;
             if message.total_overflow_count > port.total_overflow_count {
                 route.path.count_overflows((message.total_overflow_count - port.total_overflow_count) as usize);
                 port.total_overflow_count = message.total_overflow_count;

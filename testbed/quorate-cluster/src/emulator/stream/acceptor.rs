@@ -47,7 +47,7 @@ impl Acceptor {
     pub fn run(mut self, is_stopping: &AtomicBool) -> io::Result<()> {
         let mut ready_indexes = Vec::new();
         while !is_stopping.load(Ordering::Relaxed) {
-            self.poller.wait_until((!ready_indexes.is_empty()).then(|| get_time_ns() + ACCEPT_RETRY_INTERVAL_NS))?;
+            self.poller.wait_until((!ready_indexes.is_empty()).then(|| get_time_ns() + ACCEPT_RETRY_INTERVAL_NS), 0)?;
             ready_indexes.extend(self.poller.get_events().filter_map(|(source, _)| match source {
                 EventSource::Port(index) => Some(index),
                 EventSource::Connection(..) => None,

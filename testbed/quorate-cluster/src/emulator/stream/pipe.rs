@@ -21,7 +21,7 @@ const MAX_BANDWIDTH_BACKLOG_NS: u64 = 10 * NS_PER_MS;
 const MAX_CHUNKS_PER_WRITE: usize = 64;
 /// The most bytes of one read; a write takes no further chunk once it has this many. It bounds the time for which a bulk
 /// transfer holds up the thread's other links.
-pub const MAX_STEP_BYTES: usize = 32 << 10;
+pub const MAX_STEP_BYTES: usize = 128 << 10;
 
 /// What the connections of one thread share.
 pub struct RelayContext {
