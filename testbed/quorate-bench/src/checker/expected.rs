@@ -1,7 +1,7 @@
 //! Rebuilds transactions from the ledger's true state.
 //!
 //! The market is a pure function of the seed and the slot. Only the accounts that all actions read are kept per slot;
-//! the one position or portfolio of an action is computed when it is needed. `journal/history-checker.md` says why.
+//! positions and portfolios are computed when they are needed. `journal/history-checker.md` says why.
 
 use std::collections::HashSet;
 use std::sync::OnceLock;
@@ -78,38 +78,49 @@ impl ExpectedTransactions {
         self.slot_end_times_us.partition_point(|&end_us| end_us <= time_us).saturating_sub(1) as Slot
     }
 
-    /// Returns whether `content` builds to the arrival's bytes, and the arrival's signature of them is valid.
-    pub(crate) fn matches(
+    /// Returns the state of `slot` with the accounts that `contents` read, or `None` if the ledger has no such slot.
+    pub(crate) fn build_state<'a>(
         &self,
-        content: &RequestContent,
-        arrival: &Arrival,
+        slot: Slot,
+        contents: impl Iterator<Item = &'a RequestContent>,
         has_corrupt_prices: bool,
-        verifier: &SignatureVerifier,
-    ) -> bool {
-        let (action, slot) = (content.to_action(&self.market), content.pinned_slot);
-        let Some(base_states) = self.base_states.get(slot as usize).filter(|_| slot > 0) else { return false };
+    ) -> Option<SlotState> {
+        let base_states = self.base_states.get(slot as usize).filter(|_| slot > 0)?;
         let base_state = base_states[usize::from(has_corrupt_prices)]
             .get_or_init(|| self.build_base_state(slot, has_corrupt_prices));
-        let address = match action {
+        let find_address = |content: &RequestContent| match content.to_action(&self.market) {
             Action::Liquidation { position: address, .. } | Action::Rebalance { portfolio: address, .. } => {
                 Some(address)
             }
             _ => None,
         };
+        let mut seen = hashbrown::HashSet::new();
+        let addresses =
+            contents.filter(|content| seen.insert((content.kind, content.account_index))).filter_map(find_address);
         let update = SlotUpdate {
             slot,
             time_ms: 0,
             blockhash: self.market.get_blockhash(slot),
             fee_estimate: self.market.get_fee_estimate(slot),
-            accounts: address
-                .and_then(|address| Some((address, self.market.get_account(&address, slot)?)))
-                .into_iter()
+            accounts: addresses
+                .filter_map(|address| Some((address, self.market.get_account(&address, slot)?)))
                 .collect(),
         };
-        let state = base_state.derive_next(&update).expect("a base state precedes its slot");
+        Some(base_state.derive_next(&update).expect("a base state precedes its slot"))
+    }
+
+    /// Returns whether `content` builds to the arrival's bytes in `state`, and the arrival's signature of them is valid.
+    pub(crate) fn matches(
+        &self,
+        content: &RequestContent,
+        arrival: &Arrival,
+        state: &SlotState,
+        verifier: &SignatureVerifier,
+    ) -> bool {
+        let (action, slot) = (content.to_action(&self.market), content.pinned_slot);
         let body = encode_body(&action, &TransactionOptions::default()).expect("generated actions are valid");
         let request = create_request(arrival.key, slot, body);
-        let Ok(message) = self.builder.build_message(&request, &state) else { return false };
+        let Ok(message) = self.builder.build_message(&request, state) else { return false };
         let built = message.attach_signature(arrival.signature);
         matches_stored_digest(&built.bytes, arrival.digest) && verifier.is_signature_valid(&built.bytes)
     }

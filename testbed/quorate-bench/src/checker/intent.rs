@@ -2,6 +2,7 @@
 
 use quorate_cluster::FaultKind;
 use quorate_config::Topology;
+use quorate_transaction::SlotState;
 use quorate_types::IntentKey;
 
 use crate::checker::availability::Availability;
@@ -13,7 +14,7 @@ use crate::checker::signatures::SignatureVerifier;
 use crate::checker::statistics::Findings;
 use crate::checker::timeline::FaultIndex;
 use crate::checker::violation::{Violation, ViolationKind};
-use crate::load::history::{Header, Purpose, Response, SignaturePrefix};
+use crate::load::history::{Header, Purpose, RequestContent, Response, SignaturePrefix};
 
 /// The wall clock and the monotonic clock of one machine are read separately, and times are cut to microseconds.
 const CLOCK_READ_TOLERANCE_US: i64 = 100;
@@ -42,6 +43,8 @@ pub(crate) struct Intent<'a> {
     pub key: IntentKey,
     pub observations: &'a [Observation],
     pub arrivals: &'a [Arrival],
+    /// One slot's true state, with the accounts of every request that pins it. Many intents share it.
+    pub shared_state: Option<&'a SlotState>,
 }
 
 impl Intent<'_> {
@@ -147,13 +150,28 @@ impl Intent<'_> {
         findings.preloaded_checked_count += u64::from(self.get_final_answers().next().is_some());
     }
 
+    /// Returns whether `content` builds to the arrival's bytes, and the arrival's signature of them is valid.
+    fn matches(
+        &self,
+        content: &RequestContent,
+        arrival: &Arrival,
+        is_corrupt: bool,
+        verifier: &SignatureVerifier,
+    ) -> bool {
+        let (expected, slot) = (self.run.expected, content.pinned_slot);
+        let is_match = |state: &SlotState| expected.matches(content, arrival, state, verifier);
+        match self.shared_state.filter(|state| state.get_slot() == slot && !is_corrupt) {
+            Some(state) => is_match(state),
+            None => expected.build_state(slot, [content].into_iter(), is_corrupt).as_ref().is_some_and(is_match),
+        }
+    }
+
     /// Returns the request that gives the arrival's bytes, and whether it does so only with corrupt prices.
     fn find_source(&self, arrival: &Arrival, verifier: &SignatureVerifier) -> Option<(&Observation, bool)> {
         let requests = self.get_requests().filter(|_| arrival.verdict != Verdict::Invalid);
         [false, true].into_iter().find_map(|is_corrupt| {
-            let is_source = |request: &&Observation| {
-                self.run.expected.matches(&request.attempt.content, arrival, is_corrupt, verifier)
-            };
+            let is_source =
+                |request: &&Observation| self.matches(&request.attempt.content, arrival, is_corrupt, verifier);
             requests.clone().find(is_source).map(|request| (request, is_corrupt))
         })
     }
@@ -207,9 +225,7 @@ impl Intent<'_> {
         let has_corruption = reachability.has_fault(|kind| *kind == FaultKind::CorruptInput);
         let prices = match is_corrupt {
             true => PriceSource::Corrupt,
-            false if has_corruption && !self.run.expected.matches(content, arrival, true, verifier) => {
-                PriceSource::True
-            }
+            false if has_corruption && !self.matches(content, arrival, true, verifier) => PriceSource::True,
             false => PriceSource::Either,
         };
         let requests = self.get_equal_requests(source);

@@ -72,12 +72,12 @@ fn to_sort_key(key: IntentKey) -> u128 {
 }
 
 /// Calls `visit` once for each key in either sorted slice, with that key's records from both.
-pub(crate) fn join_by_key<L: PartitionRecord, R: PartitionRecord>(
-    mut left: &[L],
-    mut right: &[R],
-    mut visit: impl FnMut(IntentKey, &[L], &[R]),
+pub(crate) fn join_by_key<'a, L: PartitionRecord, R: PartitionRecord>(
+    mut left: &'a [L],
+    mut right: &'a [R],
+    mut visit: impl FnMut(IntentKey, &'a [L], &'a [R]),
 ) {
-    fn take_group<'a, T: PartitionRecord>(records: &mut &'a [T], key: IntentKey) -> &'a [T] {
+    fn take_group<'b, T: PartitionRecord>(records: &mut &'b [T], key: IntentKey) -> &'b [T] {
         let group;
         (group, *records) = records.split_at(records.iter().take_while(|record| record.get_key() == key).count());
         group

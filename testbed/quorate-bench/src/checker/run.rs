@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use quorate_cluster::DroppedSubmission;
-use quorate_types::IntentKey;
+use quorate_types::{IntentKey, Slot};
 use rayon::prelude::*;
 
 use crate::checker::availability::Availability;
@@ -98,6 +98,26 @@ fn partition_history(path: &Path, partitions: &Partitions<Observation>) -> anyho
     Ok(HistorySummary { region_name: header.region_name, offsets, is_complete })
 }
 
+/// Checks intents that are sorted by the slot which their bytes probably pin. Those of one slot share its state.
+fn check_intents(
+    intents: &[(Option<Slot>, Intent)],
+    expected: &ExpectedTransactions,
+    verifier: &SignatureVerifier,
+) -> Findings {
+    let mut findings = Findings::default();
+    for group in intents.chunk_by(|first, second| first.0 == second.0) {
+        let state = group[0].0.and_then(|slot| {
+            let contents =
+                group.iter().flat_map(|(_, intent)| intent.get_requests()).map(|request| &request.attempt.content);
+            expected.build_state(slot, contents.filter(|content| content.pinned_slot == slot), false)
+        });
+        for (_, intent) in group {
+            Intent { shared_state: state.as_ref(), ..*intent }.check_promises(verifier, &mut findings);
+        }
+    }
+    findings
+}
+
 /// Checks the histories against `arrival_parts`, which together must be everything that reached the ledger from executors.
 pub fn check_arrivals(
     options: &CheckOptions,
@@ -118,7 +138,9 @@ pub fn check_arrivals(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).thread_name(|_| "checker".into()).build()?;
     let sizes = options.history_paths.iter().map(|path| path.metadata().map(|metadata| metadata.len()));
     let attempt_count = sizes.sum::<std::io::Result<u64>>()? / RECORD_BYTES as u64;
-    let partition_count = ((attempt_count / ATTEMPTS_PER_PARTITION) as usize).clamp(thread_count, MAX_PARTITION_COUNT);
+    // Every thread gets the same number.
+    let partition_count = ((attempt_count / ATTEMPTS_PER_PARTITION) as usize + 1).next_multiple_of(thread_count);
+    let partition_count = partition_count.min(MAX_PARTITION_COUNT);
 
     let observation_partitions = Partitions::create(options.temporary_directory, partition_count)?;
     let arrival_partitions = Partitions::create(options.temporary_directory, partition_count)?;
@@ -181,17 +203,15 @@ pub fn check_arrivals(
     let check_partition = |index| {
         let (observations, arrivals) =
             (observation_partitions.take_sorted(index)?, arrival_partitions.take_sorted(index)?);
-        let findings = SignatureVerifier::run_check(|verifier| {
-            let mut findings = Findings::default();
-            join_by_key(&observations, &arrivals, |key, observations, arrivals| {
-                Intent { run: &run, key, observations, arrivals }.check_promises(verifier, &mut findings);
-            });
-            findings
-        });
-        let mut figures = Figures::new(topology.get_region_count());
+        let (mut intents, mut figures) = (Vec::new(), Figures::new(topology.get_region_count()));
         join_by_key(&observations, &arrivals, |key, observations, arrivals| {
-            figures.add_intent(&Intent { run: &run, key, observations, arrivals }, &seconds);
+            let intent = Intent { run: &run, key, observations, arrivals, shared_state: None };
+            figures.add_intent(&intent, &seconds);
+            let first_pin = intent.get_requests().next().map(|request| request.attempt.content.pinned_slot);
+            intents.push((first_pin.filter(|_| !arrivals.is_empty()), intent));
         });
+        intents.sort_by_key(|(slot, _)| *slot);
+        let findings = SignatureVerifier::run_check(|verifier| check_intents(&intents, expected, verifier));
         let mut totals = totals.lock();
         totals.0.merge(findings);
         totals.1.merge(&figures);

@@ -7,7 +7,7 @@ use ed25519_zebra::{Signature, VerificationKeyBytes};
 use quorate_transaction::parse_transaction;
 
 /// A signature costs a quarter of its single verification in a batch of this size.
-const BATCH_SIZE: usize = 512;
+const BATCH_SIZE: usize = 2048;
 
 pub(crate) struct SignatureVerifier {
     /// The signatures that were reported as valid before their verification. `None` verifies each at once.

@@ -22,7 +22,7 @@ use crate::emulator::socket::{RECEIVE_BATCH_SIZE, ReceiveBuffers, bind_datagram_
 
 /// Bounds the time for which a datagram waits in a socket's buffer.
 const MAX_READ_INTERVAL_NS: u64 = 4 * NS_PER_MS;
-/// A port is quiet after this many reads in a row without a datagram.
+/// A port is quiet after this many reads in a row without a datagram, or after a datagram that follows half as long a gap.
 const QUIET_READ_COUNT: usize = 8;
 /// The most batches that one pass reads from a port, so that a flooded port does not starve the other links.
 const MAX_PASS_BATCH_COUNT: usize = 16;
@@ -199,7 +199,10 @@ impl DatagramRelay {
         for message in messages {
             let route = self.find_route(port_index, message.source, poller)?;
             let port = &mut self.ports[port_index];
-            port.empty_read_count = 0;
+            // Reads at intervals would cost more wake-ups than datagrams that come this rarely.
+            let is_rare =
+                message.arrival_ns > port.last_arrival_ns + QUIET_READ_COUNT as u64 / 2 * port.read_interval_ns;
+            port.empty_read_count = if is_rare { QUIET_READ_COUNT } else { 0 };
             self.received_byte_count += message.bytes.len() as u64;
             if message.total_overflow_count > port.total_overflow_count {
                 route.path.count_overflows((message.total_overflow_count - port.total_overflow_count) as usize);
