@@ -12,7 +12,9 @@ use crate::{Accounts, Reservations};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Headroom {
     Ample,
-    /// The charge takes a cap past its half, and exceeds this executor's share of the free units.
+    /// The charge exceeds this executor's share of the free units.
+    Large,
+    /// It also takes a cap past its half.
     Scarce,
     /// The recent charges together exceed that share.
     Contended,
@@ -78,6 +80,8 @@ impl Accounts {
                     Headroom::Contended
                 } else if amount > share && used_count.saturating_add(amount) > maximum / 2 {
                     Headroom::Scarce
+                } else if amount > share {
+                    Headroom::Large
                 } else {
                     Headroom::Ample
                 }

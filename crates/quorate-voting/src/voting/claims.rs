@@ -211,13 +211,13 @@ impl Claims {
             Headroom::Ample => {}
             Headroom::Spent => return Step::Refuse,
             Headroom::Unchecked => self.pass_turn(context, false),
-            Headroom::Scarce | Headroom::Contended | Headroom::Reserved => {
+            Headroom::Large | Headroom::Scarce | Headroom::Contended | Headroom::Reserved => {
                 let (path, contended_us) =
                     (CentralPath::new(context), lock.get_accounts().record_contention(charge, now_us));
                 let last_us = context.get_deadline_us().saturating_sub(path.grant_us.saturating_add(LANDING_MARGIN_US));
-                let is_fast = headroom != Headroom::Scarce
+                let is_fast = headroom > Headroom::Scarce
                     || last_us >= now_us + AMPLE_TIME_US
-                    || path.own_delay_us + path.grant_us <= MAX_CENTRAL_DELAY_US;
+                    || headroom == Headroom::Scarce && path.own_delay_us + path.grant_us <= MAX_CENTRAL_DELAY_US;
                 if is_fast && now_us + path.own_delay_us <= last_us {
                     self.pass_turn(context, true);
                 }

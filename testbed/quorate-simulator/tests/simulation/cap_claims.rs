@@ -63,8 +63,7 @@ fn assert_cap_is_filled(number_step: u64) {
             world.run_for(2 * SECOND);
             let sum = sum_transfers(&world);
             assert!(sum <= maximum, "more than the cap landed: sum={sum} seed={seed} dead={dead:?}");
-            // Claims for a third of the cap can overlap before any executor sees the contention.
-            let min_sum = if maximum == 9 { 6 } else { maximum * 9 / 10 };
+            let min_sum = maximum * 9 / 10;
             assert!((min_sum..=maximum).contains(&sum), "sum={sum} maximum={maximum} seed={seed} dead={dead:?}");
             finish_run(&mut world);
         }

@@ -223,6 +223,27 @@ fn rolled_back_executor_beside_two_peers_reserves_nothing_until_it_has_the_lost_
     finish_run(&mut world);
 }
 
+/// D and E learn the sum from A and B, but no units, which takes three peers. One of the pins transfers 1.
+#[test]
+fn coverage_check_fails_for_a_single_lost_unit() {
+    let sums = [-1, -2, -3].map(|offset| {
+        let mut world = start_capped_world(create_settings(), 12);
+        let (snapshot, loss) = (world.take_snapshot(), drop_messages(&mut world, &ALL, &[D, E]));
+        world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([C]));
+        world.fire_trigger(&Trigger { pin: Pin::Default(offset), ..create_capped_trigger(&world, 0, A) });
+        assert!(world.wait_until(TIMEOUT_US, |world| list_usage(world)[D..].iter().all(|usage| usage.0 > 0)));
+        world.run_for(SECOND);
+        kill_executors(&mut world, &[B, C]);
+        restart_executor(&mut world, A, to_rollback(snapshot));
+        world.undo_fault(loss);
+        await_activation(&mut world, A);
+        world.run_for(10 * SECOND);
+        finish_run(&mut world);
+        sum_transfers(&world)
+    });
+    assert!(sums.contains(&1), "sums={sums:?}");
+}
+
 #[test]
 fn failed_transactions_keep_only_their_fees() {
     let chain = ChainSettings { finality_block_count: 2, failure_fraction: 1.0, ..SLOW_CHAIN };
