@@ -8,7 +8,7 @@ use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingLoss, Spending
 
 use crate::{Driver, Node};
 
-const SUM_INTERVAL_US: u64 = 100_000;
+const SUM_INTERVAL_US: u64 = 50_000;
 /// The sums wait this long for a landing's charge or for a damaged outcome, and then count as unknown.
 const CHARGE_TIMEOUT_US: u64 = 30_000_000;
 /// With more landings without a charge, they do so at once.
@@ -86,12 +86,18 @@ impl<D: Driver> Node<D> {
             // The store may lack the landings before the watermark's slot.
             let has_dropped = accounts.get_summed_slot().max(read_slot) + 1 < self.get_view().retention_watermark;
             read_slot = if is_read { verified_slot } else { read_slot };
-            waiting_since = if waiting_since.0 == summed_slot { waiting_since } else { (summed_slot, now_us) };
-            let is_summed = is_read && !has_dropped && accounts.add_landings(&mut landings, verified_slot);
-            let is_overdue = now_us > waiting_since.1 + CHARGE_TIMEOUT_US || landings.unknown.len() > MAX_UNKNOWN_COUNT;
-            if has_dropped || is_overdue && !is_summed {
-                accounts.skip_landings(&mut landings, verified_slot);
+            if waiting_since.0 != summed_slot || summed_slot >= verified_slot {
+                waiting_since = (summed_slot, now_us);
             }
+            if summed_slot < verified_slot {
+                let is_summed = is_read && !has_dropped && accounts.add_landings(&mut landings, verified_slot);
+                let is_overdue =
+                    now_us > waiting_since.1 + CHARGE_TIMEOUT_US || landings.unknown.len() > MAX_UNKNOWN_COUNT;
+                if has_dropped || is_overdue && !is_summed {
+                    accounts.skip_landings(&mut landings, verified_slot);
+                }
+            }
+            accounts.publish_unsummed(&landings);
         }
     }
 

@@ -25,6 +25,12 @@ pub struct Rank {
     pub active_index: u64,
 }
 
+impl Rank {
+    fn find_share(self, maximum: u64) -> Units {
+        scale_units(maximum, self.index, self.count)..scale_units(maximum, self.index + 1, self.count)
+    }
+}
+
 pub struct Demand<'a> {
     pub amount: u64,
     pub maximum: u64,
@@ -86,10 +92,20 @@ impl Allocator {
         *self.contended_us.get_or_insert(now_us)
     }
 
-    /// Adds `amount` to the requested amounts, and returns their sum over the last one to two burst intervals.
-    pub fn record_demand(&mut self, amount: u64) -> u64 {
+    pub fn record_demand(&mut self, amount: u64) {
         self.burst_amounts[0] = self.burst_amounts[0].saturating_add(amount);
+    }
+
+    /// Returns the sum of the requested amounts over the last one to two burst intervals.
+    pub fn get_demand(&self) -> u64 {
         self.burst_amounts[0].saturating_add(self.burst_amounts[1])
+    }
+
+    /// Returns whether the rest of this executor's first share has `amount` units, and no contention is known. No peer claims there.
+    pub fn has_room_in_share(&self, rank: Rank, amount: u64, maximum: u64) -> bool {
+        let share = rank.find_share(maximum);
+        let run = self.run.as_ref().unwrap_or(&share);
+        self.contended_us.is_none() && run.end == share.end && run.start >= share.start && count_units(run) >= amount
     }
 
     /// Returns disjoint ranges with `demand.amount` units. If the others do not suffice, it takes avoided units except
@@ -100,14 +116,13 @@ impl Allocator {
         demand: &Demand,
         find_blocked: impl FnOnce() -> RangeSet,
     ) -> Option<Allocation> {
-        let share = |index| scale_units(demand.maximum, index, rank.count);
-        let mut run = self.run.clone().unwrap_or_else(|| share(rank.index)..share(rank.index + 1));
+        let mut run = self.run.clone().unwrap_or_else(|| rank.find_share(demand.maximum));
         let (mut ranges, mut missing_count) = (Allocation::new(), demand.amount);
         for hole in self.holes.iter().take(MAX_HOLE_COUNT) {
             missing_count -= self.take_free_prefix(hole, missing_count, demand, &mut ranges);
         }
         // The start of a share would only keep a larger claim from its offset.
-        let max_count = if demand.amount > share(1) { 0 } else { missing_count };
+        let max_count = if demand.amount > demand.maximum / rank.count { 0 } else { missing_count };
         let taken_count = self.take_free_prefix(run.clone(), max_count, demand, &mut ranges);
         (run.start, missing_count) = (run.start + taken_count, missing_count - taken_count);
         if missing_count > 0 {

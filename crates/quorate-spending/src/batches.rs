@@ -2,7 +2,7 @@
 //! them one by one.
 
 use quorate_types::{CapId, Charge, Slot};
-use quorate_wire::{AccountId, Claim, ClaimedRange};
+use quorate_wire::{Claim, ClaimedRange};
 use smallvec::SmallVec;
 
 use crate::{Accounts, Headroom, Reservations};
@@ -62,9 +62,11 @@ impl Accounts {
     /// empty charge gets a claim without ranges.
     pub fn issue_batch_claims(&mut self, charges: &[&Charge], expiry_slot: Slot) -> Option<Vec<Claim>> {
         let (sum, held) = (sum_charges(charges)?, Reservations::default());
-        if !self.is_ample(&sum, expiry_slot) {
+        // Otherwise the members count toward the demand one by one.
+        if self.find_headroom(&sum, expiry_slot, true) != Headroom::Ample {
             return None;
         }
+        self.record_demand(&sum);
         let mut whole = self.issue_claim(&sum, 0, std::iter::empty(), &held)?;
         let create_claim = |charge: &&Charge| {
             let mut claim = Claim { attempt: 0, period_start_s: sum.period_start_s, ranges: SmallVec::new() };
@@ -73,20 +75,6 @@ impl Accounts {
             claim
         };
         Some(charges.iter().map(create_claim).collect())
-    }
-
-    /// Counts `sum` toward the recent demand only if it is ample, because the members are otherwise assessed one by one.
-    fn is_ample(&mut self, sum: &Charge, expiry_slot: Slot) -> bool {
-        let is_within_share = |accounts: &mut Self, (cap, amount): (CapId, u64)| {
-            let (id, maximum) = (AccountId { period_start_s: sum.period_start_s, cap }, accounts.get_maximum(cap));
-            let issuer_count = accounts.peers.len() as u64 + 1;
-            accounts.open_account(id).is_some_and(|account| {
-                account.allocator.record_demand(0).saturating_add(amount)
-                    <= account.count_free_units(maximum) / issuer_count
-            })
-        };
-        sum.amounts.iter().all(|&amount| is_within_share(self, amount))
-            && self.assess_headroom(sum, expiry_slot, &Reservations::default(), true) == Headroom::Ample
     }
 
     /// Reserves all of `claims` or none, as if they were of different intents that have no reservation yet. The caller adds

@@ -53,6 +53,11 @@ impl Accounts {
         iter_amounts(charge).all(|(id, _)| self.open_account(id).is_some() && self.may_reserve(id, expiry_slot))
     }
 
+    pub(crate) fn get_rank(&self) -> Rank {
+        let active_index = self.active_peers.filter(|peer| peer < self.own_index).len() as u64;
+        Rank { index: self.own_index as u64, count: self.peers.len() as u64 + 1, active_index }
+    }
+
     /// Assesses a claim of this executor for `charge`, which with `is_new` counts toward its recent demand.
     pub fn assess_headroom(
         &mut self,
@@ -64,30 +69,45 @@ impl Accounts {
         if self.is_spent(charge) {
             return Headroom::Spent;
         }
-        let issuer_count = self.peers.len() as u64 + 1;
         self.exclude_reservations(held, |accounts| {
-            let assess_amount = |(id, amount): (AccountId, u64)| {
-                let (maximum, may_reserve) = (accounts.get_maximum(id.cap), accounts.may_reserve(id, expiry_slot));
-                let Some(account) = accounts.open_account(id).filter(|_| may_reserve) else {
-                    return Headroom::Unchecked;
-                };
-                let used_count = maximum - account.count_free_units(maximum);
-                let demand = account.allocator.record_demand(if is_new { amount } else { 0 }).max(amount);
-                let share = (maximum - used_count) / issuer_count;
-                if !account.has_room(amount, maximum) {
-                    Headroom::Reserved
-                } else if demand > share.max(amount) {
-                    Headroom::Contended
-                } else if amount > share && used_count.saturating_add(amount) > maximum / 2 {
-                    Headroom::Scarce
-                } else if amount > share {
-                    Headroom::Large
-                } else {
-                    Headroom::Ample
-                }
-            };
-            iter_amounts(charge).map(assess_amount).max().unwrap_or(Headroom::Ample)
+            if is_new {
+                accounts.record_demand(charge);
+            }
+            accounts.find_headroom(charge, expiry_slot, false)
         })
+    }
+
+    pub(crate) fn record_demand(&mut self, charge: &Charge) {
+        for (id, amount) in iter_amounts(charge) {
+            self.open_account(id).into_iter().for_each(|account| account.allocator.record_demand(amount));
+        }
+    }
+
+    /// With `is_uncounted`, the recent demand does not include `charge`.
+    pub(crate) fn find_headroom(&mut self, charge: &Charge, expiry_slot: Slot, is_uncounted: bool) -> Headroom {
+        let rank = self.get_rank();
+        let assess_amount = |(id, amount): (AccountId, u64)| {
+            let (maximum, may_reserve) = (self.get_maximum(id.cap), self.may_reserve(id, expiry_slot));
+            let Some(account) = self.open_account(id).filter(|_| may_reserve) else { return Headroom::Unchecked };
+            let free_count = account.count_free_units(maximum);
+            let is_past_half = (maximum - free_count).saturating_add(amount) > maximum / 2;
+            let demand = account.allocator.get_demand().saturating_add(if is_uncounted { amount } else { 0 });
+            let share = free_count / rank.count;
+            if !account.has_room(amount, maximum) {
+                Headroom::Reserved
+            } else if !is_past_half && account.allocator.has_room_in_share(rank, amount, maximum) {
+                Headroom::Ample
+            } else if demand > share.max(amount) {
+                Headroom::Contended
+            } else if amount <= share {
+                Headroom::Ample
+            } else if is_past_half {
+                Headroom::Scarce
+            } else {
+                Headroom::Large
+            }
+        };
+        iter_amounts(charge).map(assess_amount).max().unwrap_or(Headroom::Ample)
     }
 
     /// Notes that intents contend for the scarcest cap of `charge`. Returns since when they have.
@@ -134,8 +154,7 @@ impl Accounts {
         held: &Reservations,
     ) -> Option<Claim> {
         let mut claim = Claim { attempt, period_start_s: charge.period_start_s, ranges: Default::default() };
-        let active_index = self.active_peers.filter(|peer| peer < self.own_index).len() as u64;
-        let rank = Rank { index: self.own_index as u64, count: self.peers.len() as u64 + 1, active_index };
+        let rank = self.get_rank();
         self.exclude_reservations(held, |accounts| {
             iter_amounts(charge).enumerate().try_for_each(|(index, (id, amount))| {
                 let later_count = 2 * (charge.amounts.len() - index - 1);

@@ -145,6 +145,7 @@ pub struct Accounts {
     verified_time_s: u64,
     start_check: StartCheck,
     sum_position: SumPosition,
+    unsummed_amounts: BTreeMap<(AccountId, Slot), u64>,
     /// The ledger's slot at the earliest activation that this executor or a source has had.
     first_slot: Option<Slot>,
     /// A peer's report counts only if it repeats this number, and so is later than the last end of a coverage check.
@@ -165,6 +166,7 @@ impl Accounts {
             verified_time_s: 0,
             start_check: StartCheck::default(),
             sum_position: SumPosition::default(),
+            unsummed_amounts: BTreeMap::new(),
             first_slot: None,
             round: 0,
         }

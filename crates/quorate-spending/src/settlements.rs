@@ -7,6 +7,9 @@ use quorate_wire::{AccountId, Claim, SpendingRecord};
 use crate::SpendingMeter;
 use crate::range_set::Units;
 
+/// A change is merged with an adjacent one among this many of the newest. The members of a batch alternate between its caps.
+const MERGE_DISTANCE: usize = 8;
+
 /// The changes of one pass are applied in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Change {
@@ -16,6 +19,8 @@ pub(crate) enum Change {
     Defer,
     Decide,
     Spend,
+    /// A landing has spent units that this executor has not reserved.
+    Adopt,
     Release,
 }
 
@@ -33,11 +38,23 @@ impl Settlements {
 
     /// Keeps this executor's claims off the units of a peer's.
     pub fn avoid_claim(&mut self, claim: &Claim) {
-        self.changes.extend(claim.iter_ranges().map(|(id, range)| (Change::Avoid, id, range)));
+        claim.iter_ranges().for_each(|(id, range)| self.add_change(Change::Avoid, id, range, 0));
+    }
+
+    /// Spends the units of the only known claim of a landing that this executor has not reserved, so that they leave no gap in
+    /// its spent set. The comparison drops them if another claim had the grant.
+    pub fn adopt_claim(&mut self, claim: &Claim, has_failed: bool, expiry_slot: Slot) {
+        for (id, range) in claim.iter_ranges().filter(|(id, _)| id.cap.is_charged(has_failed)) {
+            self.add_change(Change::Adopt, id, range, expiry_slot);
+        }
     }
 
     pub(crate) fn add_change(&mut self, change: Change, id: AccountId, range: Units, expiry_slot: Slot) {
-        self.changes.push((change, id, range));
+        let mut newest = self.changes.iter_mut().rev().take(MERGE_DISTANCE);
+        match newest.find(|other| other.2.end == range.start && (other.0, other.1) == (change, id)) {
+            Some(other) => other.2.end = range.end,
+            None => self.changes.push((change, id, range)),
+        }
         self.expiry_slot = self.expiry_slot.max(expiry_slot);
     }
 
@@ -59,8 +76,10 @@ impl Settlements {
                 Change::Avoid => account.allocator.avoid_range(range),
                 Change::Defer => account.undecided.insert(range),
                 Change::Decide => account.undecided.remove(range),
-                Change::Spend => {
-                    account.reserved.remove(range.clone());
+                Change::Spend | Change::Adopt => {
+                    if change == Change::Spend {
+                        account.reserved.remove(range.clone());
+                    }
                     account.spend_units([range], expiry_slot);
                     accounts.periods.record_spending(id.period_start_s, 0);
                 }
@@ -71,7 +90,7 @@ impl Settlements {
                 }
             }
         }
-        self.changes.retain(|change| matches!(change.0, Change::Defer | Change::Spend));
+        self.changes.retain(|change| matches!(change.0, Change::Defer | Change::Spend | Change::Adopt));
         self.changes.sort_unstable_by_key(|(_, id, range)| (*id, range.start));
         let ranges = self.changes.drain(..).map(|(_, id, range)| (id, expiry_slot, range));
         accounts.create_spent_records(ranges.coalesce(|left, right| {

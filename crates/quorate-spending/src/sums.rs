@@ -16,9 +16,9 @@ const ACCOUNT_RETENTION_S: u64 = 60;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CapUsage {
     pub cap: Cap,
-    /// The sum of the landed charges or, if one is unknown, the number of spent units.
+    /// The sum of the charges of the landings that this executor has or, if one is unknown, the number of spent units.
     pub spent: u64,
-    /// The slot through which that sum goes.
+    /// The slot through which that sum is complete.
     pub sum_slot: Option<Slot>,
     /// The further units that this executor cannot reserve.
     pub reserved: u64,
@@ -68,12 +68,13 @@ pub fn create_empty_sum(position: SumPosition, id: AccountId) -> Option<LandedSu
 }
 
 impl Accounts {
-    /// Returns the slots after which and through which the landings are to be summed next. Without caps there are none.
+    /// Returns the slots after which and through which the landings are to be summed next, unless there is no cap or the
+    /// executor is not active.
     pub fn poll_unsummed_slots(&mut self) -> Option<(Slot, Slot)> {
-        if self.caps.is_empty() && self.by_id.is_empty() {
+        if self.is_empty() {
             self.sum_position.slot = self.sum_position.slot.max(self.verified_slot);
         }
-        (self.sum_position.slot < self.verified_slot).then_some((self.sum_position.slot, self.verified_slot))
+        (!self.is_empty() && self.verified_slot > 0).then_some((self.sum_position.slot, self.verified_slot))
     }
 
     /// Returns the slot after which the sums need every landing.
@@ -111,6 +112,11 @@ impl Accounts {
         }
     }
 
+    /// Keeps the charges in `landings` that no sum has yet, for the status.
+    pub fn publish_unsummed(&mut self, landings: &UnsummedLandings) {
+        self.unsummed_amounts.clone_from(&landings.amounts);
+    }
+
     pub(crate) fn raise_min_period(&mut self, start_s: u64) {
         if self.periods.raise_min_start(start_s) {
             self.by_id.retain(|id, _| id.period_start_s >= start_s);
@@ -136,7 +142,11 @@ impl Accounts {
         let to_usage = |cap: &Cap| {
             let id = AccountId { period_start_s: period.start, cap: cap.budget.to_cap_id() };
             let (account, sum) = (self.by_id.get(&id), self.find_sum(id));
-            let spent = sum.map(|sum| sum.amount).or(account.map(Account::count_spent_units)).unwrap_or(0);
+            let add_unsummed = |sum: LandedSum| {
+                let amounts = self.unsummed_amounts.range((id, sum.slot + 1)..=(id, Slot::MAX));
+                amounts.fold(sum.amount, |total, (_, &amount)| total.saturating_add(amount))
+            };
+            let spent = sum.map(add_unsummed).or(account.map(Account::count_spent_units)).unwrap_or(0);
             let reserved = account.map_or(0, Account::count_used_units).saturating_sub(spent);
             CapUsage { cap: cap.clone(), spent, sum_slot: sum.map(|sum| sum.slot), reserved, period_end_s: period.end }
         };

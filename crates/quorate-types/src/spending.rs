@@ -50,7 +50,7 @@ impl CapId {
 pub struct Charge {
     /// The Unix time at which the period of the pinned block starts.
     pub period_start_s: u64,
-    /// No amount is zero.
+    /// Sorted by cap. No amount is zero.
     pub amounts: SmallVec<[(CapId, u64); 4]>,
 }
 

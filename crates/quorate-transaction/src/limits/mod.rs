@@ -237,6 +237,7 @@ impl Policy {
         for (resource, amount) in amounts.chain(mint_amounts).filter(|&(_, amount)| amount > 0) {
             charge.amounts.extend(self.caps.get(&resource).into_iter().flatten().map(|&cap| (cap, amount)));
         }
+        charge.amounts.sort_unstable();
         Ok(Spending { fee_lamports, charge })
     }
 

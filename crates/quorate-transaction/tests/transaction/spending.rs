@@ -58,7 +58,8 @@ fn charge_has_the_amounts_of_the_caps_of_the_cluster_and_the_token_in_the_period
     let amounts = [(None, Resource::Fee, 5_100), (small, Resource::Transfer, 60), (None, mint, 17), (small, mint, 17)];
     for token in [None, small, Some(TokenId::from_name("other"))] {
         let own = amounts.iter().filter(|entry| [None, token].contains(&entry.0));
-        let amounts = own.map(|&(token, resource, amount)| (Budget { token, resource }.to_cap_id(), amount)).collect();
+        let amounts = own.map(|&(token, resource, amount)| (Budget { token, resource }.to_cap_id(), amount));
+        let amounts = std::collections::BTreeSet::from_iter(amounts).into_iter().collect();
         let capped = build(create_limits(), token);
         assert_eq!(capped.charge, Charge { period_start_s: 120, amounts });
         assert_eq!(build(create_token_limits(), token), BuiltTransaction { charge: Charge::default(), ..capped });

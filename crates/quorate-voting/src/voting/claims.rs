@@ -74,7 +74,7 @@ pub struct Claims {
     passed: ExecutorSet,
     is_scarce: bool,
     is_shortage_reported: bool,
-    /// A claim has overlapped while a cap was past its half or contended. Other overlaps come from a backlog or a fault.
+    /// A claim has overlapped while a cap was past its half. Other overlaps come from a backlog or a fault.
     has_overlapped_near_cap: bool,
 }
 
@@ -115,8 +115,7 @@ impl Claims {
             if !is_reserved && !lock.get_accounts().may_reserve_charge(&transaction.charge, expiry_slot) {
                 break;
             }
-            self.has_overlapped_near_cap |=
-                !is_reserved && (self.is_scarce || lock.get_accounts().is_past_half(&transaction.charge));
+            self.has_overlapped_near_cap |= !is_reserved && lock.get_accounts().is_past_half(&transaction.charge);
             (proposal.is_reserved, has_reserved) = (Some(is_reserved), has_reserved || is_reserved);
         }
         has_reserved

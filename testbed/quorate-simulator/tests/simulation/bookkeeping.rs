@@ -9,7 +9,7 @@ use quorate_simulator::{
 use quorate_types::{Answer, ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags, TokenId};
 
 use crate::cap_claims::sum_transfers;
-use crate::cap_faults::{await_exact_usage, list_usage};
+use crate::cap_faults::{assert_exact_usage, list_usage};
 use crate::fixture::*;
 
 /// A block is final after 16 s.
@@ -54,7 +54,13 @@ fn rolling_restart_before_finality_keeps_the_token_the_action_and_the_charge() {
         }
         finish_run(&mut world);
         assert_eq!(ALL.map(|index| world.list_outcomes(index)[0].details.token), [Some(get_token()); 5]);
-        await_exact_usage(&mut world);
+        // The amount counts as reserved while another token may still turn out to have sent the same bytes.
+        assert!(list_usage(&world).iter().all(|&(spent, reserved)| spent + reserved == sum_transfers(&world)));
+        assert!(
+            world.wait_until(SECOND, |world| ALL.iter().all(|&index| !world.list_outcomes(index)[0].is_provisional))
+        );
+        world.run_for(50 * MS);
+        assert_exact_usage(&world);
     }
 }
 
@@ -82,7 +88,7 @@ fn simultaneous_intents_that_do_not_fit_together_use_only_what_lands() {
     assert!(statuses.contains(&OutcomeStatus::Refused { reason: RefusalReason::PeriodLimitExceeded }), "{statuses:?}");
     finish_run(&mut world);
     assert!(sum_transfers(&world) <= 3, "statuses={statuses:?}");
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 #[test]
@@ -95,7 +101,7 @@ fn cap_is_exact_for_consecutive_intents_on_slow_disks_that_are_replaced() {
         world.await_quiescence().unwrap();
     }
     assert!((8..=10).contains(&sum_transfers(&world)), "sum={}", sum_transfers(&world));
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
     finish_run(&mut world);
 }
 
@@ -127,11 +133,10 @@ fn voter_that_overlooks_a_landing_until_the_end_of_the_retention_counts_it() {
     world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([B]));
     world.run_for(retention_slots * slot_us + TIMEOUT_US);
     assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
-    let (spent, reserved) = list_usage(&world)[B];
-    assert_eq!(spent + reserved, sum_transfers(&world));
+    assert_eq!(list_usage(&world)[B], (0, sum_transfers(&world)));
     world.undo_all_faults();
     assert!(world.wait_until(TIMEOUT_US, |world| world.get_unfinished_count() == 0));
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 #[test]
@@ -147,7 +152,7 @@ fn request_that_exceeded_the_cap_does_not_count_after_a_restart_past_the_retenti
     world.run_for(retention_slots * slot_us + 5 * SECOND);
     finish_run(&mut world);
     assert!(find_voters(&world).is_empty());
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 #[test]
@@ -167,7 +172,7 @@ fn reservation_is_spent_by_an_outcome_that_a_recovery_has_copied() {
     }
     world.run_for(30 * SECOND);
     finish_run(&mut world);
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 #[test]
@@ -189,7 +194,7 @@ fn voter_that_overlooks_a_landing_and_restarts_counts_it_once() {
     assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
     restart_executor(&mut world, B, FaultKind::Kill);
     finish_run(&mut world);
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 #[test]
@@ -212,7 +217,7 @@ fn refusal_that_leaves_the_retention_during_a_recovery_refunds_its_charge() {
     restart_executor(&mut world, B, FaultKind::Kill);
     world.run_for(3 * SECOND);
     finish_run(&mut world);
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 /// In the end each executor has missed some landings, and the load never pauses.
@@ -232,7 +237,7 @@ fn every_executor_counts_the_landings_that_it_missed_in_a_partition_once() {
     }
     finish_run(&mut world);
     world.run_for(3 * SECOND);
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 #[test]
@@ -251,7 +256,7 @@ fn voter_that_is_cut_off_for_the_whole_retention_keeps_only_the_units_of_a_landi
         }
         finish_run(&mut world);
         world.run_for(5 * SECOND);
-        await_exact_usage(&mut world);
+        assert_exact_usage(&world);
     }
 }
 
@@ -292,7 +297,7 @@ fn voter_whose_blocks_trail_its_retention_watermark_counts_the_landing_that_they
     finish_run(&mut world);
     world.run_for(5 * SECOND);
     assert!(sum_transfers(&world) > 0);
-    await_exact_usage(&mut world);
+    assert_exact_usage(&world);
 }
 
 /// A and B vote. C learns the landing from its block, after A's retention has ended and B has lost its disk.
@@ -321,7 +326,7 @@ fn voter_whose_node_omits_a_landing_counts_it_although_the_other_voter_has_lost_
         world.run_for(30 * SECOND);
         finish_run(&mut world);
         world.run_for(5 * SECOND);
-        await_exact_usage(&mut world);
+        assert_exact_usage(&world);
     }
 }
 

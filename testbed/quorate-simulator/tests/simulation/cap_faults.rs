@@ -1,6 +1,6 @@
 //! A cap holds, and its remainder stays usable, while quorums change and disks are lost.
 
-use quorate_simulator::{ChainSettings, FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{ChainSettings, FaultId, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
 use quorate_types::{ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags};
 
 use crate::cap_claims::{create_capped_trigger, start_capped_world, sum_transfers};
@@ -25,9 +25,16 @@ pub fn list_usage(world: &World) -> Vec<(u64, u64)> {
 
 /// Expects every running executor to show the ledger's sum, and to block no further unit.
 #[track_caller]
+pub fn assert_exact_usage(world: &World) {
+    let usage = list_usage(world);
+    assert_eq!(usage, vec![(sum_transfers(world), 0); usage.len()]);
+}
+
+/// Waits for that. It takes the comparison if an executor has spent the units of a version that has not landed.
+#[track_caller]
 pub fn await_exact_usage(world: &mut World) {
     let is_exact = |world: &World| list_usage(world).iter().all(|&usage| usage == (sum_transfers(world), 0));
-    assert!(world.wait_until(TIMEOUT_US, is_exact), "sum={} usage={:?}", sum_transfers(world), list_usage(world));
+    assert!(world.wait_until(5 * SECOND, is_exact), "sum={} usage={:?}", sum_transfers(world), list_usage(world));
 }
 
 /// Fires intents from `first_number` on at `ingresses`, one at a time, until `maximum` has landed. Expects the next to be
