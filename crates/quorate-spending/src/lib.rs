@@ -12,8 +12,8 @@
 //! | When a spent unit is dropped | `comparison.rs` |
 //! | When a starting executor may reserve | `start_check.rs` |
 //!
-//! Reservations stay with their intent. The units are shared by all shards, which lock them once for all the claims of a
-//! pass and once for all its [`Settlements`]. `docs/protocol.md` has the argument, and `models/` the model.
+//! Reservations stay with their intent. The units are shared by all shards, which lock them once for the claims of a
+//! batch, and once for all the [`Settlements`] of a pass. `docs/protocol.md` has the argument, and `models/` the model.
 
 mod account;
 mod allocator;

@@ -50,8 +50,11 @@ impl ReplayCluster {
         let (clock, market) = (Rc::new(Clock::new()), Market::new(1, ACCOUNT_COUNT));
         let fee_payer = SigningKey::from_seed([7; 32]);
         let cap = has_caps.then_some(1 << 60);
-        let limits =
+        let mut limits =
             Limits { max_fee_lamports_per_period: cap, max_transfer_lamports_per_period: cap, ..get_testbed_limits() };
+        let token_limits =
+            serde_json::json!({"max_fee_lamports_per_period": cap, "max_transfer_lamports_per_period": cap});
+        limits.tokens.insert("bots".into(), serde_json::from_value(token_limits)?);
         let mut executors = Vec::new();
         for index in 0..EXECUTOR_COUNT {
             let data_directory = directory.join(index.to_string());
@@ -76,6 +79,7 @@ impl ReplayCluster {
             trigger_count: 0,
         };
         (0..EXECUTOR_COUNT).for_each(|index| cluster.spawn_task(index, async |node| node.run_checkpoints().await));
+        (0..EXECUTOR_COUNT).for_each(|index| cluster.spawn_task(index, async |node| node.run_spending_sums().await));
         cluster.run_period(RECOVERY_SLOT_COUNT * SLOT_US, None);
         ensure!(cluster.executors.iter().all(|executor| executor.node.is_ready()), "recovery has not completed");
         Ok(cluster)

@@ -1,4 +1,4 @@
-//! The shard's two visits to the accounts of the caps in each pass.
+//! The shard's visits to the accounts of the caps.
 
 use quorate_spending::AccountsLock;
 use quorate_wire::LogRecord;
@@ -7,17 +7,18 @@ use super::Shard;
 use crate::SharedQueries;
 
 impl<W, Q: SharedQueries> Shard<W, Q> {
-    /// Reserves and issues the due claims of all intents that are about to be advanced, under one lock.
+    /// Reserves and issues the due claims of all intents that are about to be advanced. Each intent or batch takes the lock
+    /// for itself, so that no shard waits for another's whole pass.
     pub(super) fn advance_claims(&mut self) {
         if !self.shared.is_active || self.dirty_indexes.is_empty() || !self.queries.get_spending().has_had_caps() {
             return;
         }
         let queries = std::sync::Arc::clone(&self.queries);
-        let (mut lock, indexes) = (AccountsLock::new(queries.get_spending()), std::mem::take(&mut self.dirty_indexes));
+        let indexes = std::mem::take(&mut self.dirty_indexes);
         for (position, &index) in indexes.iter().enumerate() {
             self.prefetch_ahead(&indexes, position);
             if let Some((intent, mut context)) = self.open_intent(index) {
-                intent.advance_claims(&mut context, &mut lock);
+                intent.advance_claims(&mut context, &mut AccountsLock::new(queries.get_spending()));
             }
         }
         self.dirty_indexes = indexes;

@@ -43,6 +43,11 @@ impl BuildPlan {
         let mut due_us = compute_last_build_us(context, candidates, false).min(context.now_us + MAX_BUILD_SLACK_US);
         if role == BuildRole::Backup {
             due_us += context.shared.cluster.max_round_trip_us / 2 + BACKUP_MARGIN_US;
+        } else if candidates.as_slice()[0].sender == context.shared.cluster.get_own_index()
+            && context.queries.get_spending().has_had_caps()
+        {
+            // Every vote waits for the ingress's claim, which needs its build.
+            due_us = due_us.saturating_sub(context.shared.cluster.max_round_trip_us / 2);
         }
         let (member_count, deadline_us) = (context.header.count_members(), context.get_deadline_us());
         let build = QueuedBuild { due_us, queued_us: context.now_us, index: context.index, member_count, deadline_us };

@@ -21,6 +21,10 @@ use crate::timer::Timer;
 
 /// How much later than its predecessor's claim would arrive an executor issues its own, on links without queues.
 const TURN_US: u64 = 4_000;
+/// An ingress that responds gets this much longer, or this part of the remaining window if that is less. A rival claim
+/// dissolves a batch, so one for each stall of a busy ingress would turn a backlog into a collapse.
+const INGRESS_MARGIN_US: u64 = 40_000;
+const REMAINING_TIME_PER_INGRESS_MARGIN: u64 = 6;
 /// An intent whose units are not free looks again at this interval.
 const POLL_INTERVAL_US: u64 = 5_000;
 /// What syncs, a build and the ledger add to the delays of a claim from the central executor.
@@ -154,8 +158,8 @@ impl Claims {
         if is_scarce { self.is_scarce = true } else { self.passed.insert(sender) }
     }
 
-    /// Returns how long after its build this executor's turn is. It is zero for the first.
-    fn compute_turn_us(&self, context: &Context, records: &Records, build: Build) -> u64 {
+    /// Returns how long after `since_us` this executor's turn is. It is zero for the first.
+    fn compute_turn_us(&self, context: &Context, records: &Records, build: Build, since_us: u64) -> u64 {
         let (cluster, view) = (&context.shared.cluster, &context.shared.view);
         let (own_index, ingress) = (cluster.get_own_index(), build.ingress);
         let (mut holders, mut turn_count) = (ExecutorSet::EMPTY, 0);
@@ -177,7 +181,11 @@ impl Claims {
             (cluster.get_delay_us(ingress, peer) + cluster.get_delay_us(peer, own_index) + backlog_us)
                 .saturating_sub(cluster.get_delay_us(ingress, own_index))
         };
-        earlier.iter().map(compute_detour_us).max().unwrap_or(0) + (earlier.len() + turn_count) as u64 * TURN_US
+        let awaits_ingress = !self.is_scarce && (earlier - (impaired - view.slow)).contains(ingress);
+        let remaining_us = if awaits_ingress { context.get_deadline_us().saturating_sub(since_us) } else { 0 };
+        earlier.iter().map(compute_detour_us).max().unwrap_or(0)
+            + (earlier.len() + turn_count) as u64 * TURN_US
+            + INGRESS_MARGIN_US.min(remaining_us / REMAINING_TIME_PER_INGRESS_MARGIN)
     }
 
     /// Takes the next step toward a reservation for `build`, which has none.
@@ -193,7 +201,7 @@ impl Claims {
         if self.is_shortage_reported && context.shared.coverage.followed_slot >= *expiry_slot {
             return Step::Refuse;
         }
-        let turn_us = self.compute_turn_us(context, records, build);
+        let turn_us = self.compute_turn_us(context, records, build, wait.since_us);
         if now_us < wait.since_us + turn_us {
             if self.is_scarce {
                 lock.get_accounts().record_contention(charge, now_us);
@@ -236,7 +244,7 @@ impl Claims {
         // All executors see a release at about the same time, so the turns start again.
         if was_blocked || self.is_scarce != was_scarce {
             wait.since_us = now_us;
-            if self.compute_turn_us(context, records, build) > 0 {
+            if self.compute_turn_us(context, records, build, wait.since_us) > 0 {
                 return Step::Wait(now_us + TURN_US);
             }
         }
@@ -492,9 +500,31 @@ impl Voting {
         is_short.then_some(RefusalReason::PeriodLimitExceeded).or(is_unsent.then_some(RefusalReason::QuorumTimeout))
     }
 
+    /// Returns the known claims of the version that a certificate or a peer's report names. They give the charge of a landing
+    /// that this executor has not built.
+    pub(super) fn iter_landed_claims(&self) -> impl Iterator<Item = &Claim> {
+        let certified = self.certificate.map(|certificate| VoteCheck::new(&certificate.version));
+        let check = certified.or_else(|| self.exchange.find_reported_check(&self.candidates));
+        self.claims.proposals.iter().filter(move |known| Some(known.check) == check).map(|known| &known.claim)
+    }
+
+    /// Spends the units of a landing for which this executor has reserved nothing, if it knows of only one claim.
+    fn adopt_landed_claim(&self, context: &mut Context, outcome: &Outcome) {
+        let ([proposal], Some(_)) = (&self.claims.proposals[..], outcome.get_signature()) else { return };
+        let counted = self.records.reservations.get_tally().iter_reservations().map(|row| row.1);
+        let mut numbers = counted.chain(self.exchange.iter_reservations().map(|row| row.2));
+        if numbers.all(|number| number == proposal.number)
+            && let Some(claim) = self.iter_landed_claims().next()
+        {
+            let expiry_slot = outcome.slot + context.shared.cluster.settings.lifetime_slots;
+            context.shared.settlements.adopt_claim(claim, outcome.details.execution.error.is_some(), expiry_slot);
+        }
+    }
+
     /// Settles the reservations by `outcome`. Returns those that stay undecided while late messages are expected.
     pub fn settle_reservations(&mut self, context: &mut Context, outcome: &Outcome) -> Option<Box<Reservations>> {
         if self.records.reservations.is_empty() {
+            self.adopt_landed_claim(context, outcome);
             return None;
         }
         for (sender, check, number) in self.exchange.iter_reservations() {

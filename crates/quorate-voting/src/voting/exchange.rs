@@ -94,6 +94,12 @@ impl Exchange {
         })
     }
 
+    /// Returns the version that such a report names.
+    pub fn find_reported_check(&self, candidates: &Candidates) -> Option<VoteCheck> {
+        let is_report = |message: &&CompactMessage| matches!(message.content, CompactContent::Outcome(report) if candidates.find_by_tag(report.request_tag).is_some());
+        self.unmatched.iter().find(is_report).map(|message| message.check)
+    }
+
     /// Returns whether the votes of `round`, readable or not, name more than one version.
     pub fn is_round_split(&self, records: &Records, round: usize) -> bool {
         let tally = records.get_tally();

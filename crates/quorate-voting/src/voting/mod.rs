@@ -23,7 +23,7 @@ use quorate_spending::Reservations;
 use quorate_types::{
     Answer, BlockTime, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, prefetch_value,
 };
-use quorate_wire::{Message, RequestSummary, UnfinishedIntent, VoteCheck};
+use quorate_wire::{Claim, Message, RequestSummary, UnfinishedIntent, VoteCheck};
 
 use self::build_plan::BuildPlan;
 pub(super) use self::candidates::Candidate;
@@ -291,6 +291,7 @@ impl Voting {
             if report.is_some_and(|report| !report.has_charge) {
                 own.details.charge.get_or_insert_default();
             }
+            own.details.charge = own.details.charge.or_else(|| self.iter_landed_claims().next().map(Claim::to_charge));
             own.is_provisional = own.details.charge.is_none();
             outcome.merge(&own);
         }

@@ -38,7 +38,7 @@ impl Claims {
         (build, wait): (Build, &mut Wait),
     ) -> Step {
         if self.proposals.is_empty() && !self.is_scarce {
-            let due_us = wait.since_us + self.compute_turn_us(context, records, build);
+            let due_us = wait.since_us + self.compute_turn_us(context, records, build, wait.since_us);
             if context.now_us < due_us {
                 return Step::Wait(due_us);
             }
