@@ -43,6 +43,15 @@ That is about 0.4 µs, close to the noise. The commit also inlines the key set's
 Double parsing and allocation were suspected too, and were not worth a change: parsing the body is 0.5% of a build in
 that profile, and the allocator under 1%.
 
-**What is left.** The SHA-256 digest is a quarter of a build without its signature. Hashing only the signature would
-save about 1 µs, but the ledger's arrival record and the checker compare the digest of the whole bytes with the votes,
-and the checker would then rest on the ledger's signature verification. Nothing else exceeds 0.45 µs.
+**No allocation per intent.** `batch_benchmark` builds the actions of `surge.toml` with caps. Medians of three alternating runs on an AMD EPYC without AVX-512, in microseconds:
+
+| | before | after |
+| --- | --- | --- |
+| build and digest | 3.55, 3.02, 2.67 | 3.88, 2.46, 2.45 |
+| validation at the ingress | 0.71, 0.62, 0.59 | 0.63, 0.39, 0.39 |
+
+The host was busy during each version's first run, when a signature took 15 to 17 µs instead of 13.2. Plans and bodies now reuse their vectors, the keys are ordered by counting instead of a sort, and the
+validation computes a legacy transaction's size instead of writing it. The changes were not timed apart. In a profile the ordering gained about 0.15 µs, and the rest was spread. I had expected twice the gain: the allocator was never more than 0.1 µs.
+
+**What is left.** The limit is 1.7 µs. The profile is flat: strategies 0.6, writing the bytes 0.4, the checksums and the digest 0.3, the cache misses of a trader's account 0.3, collecting the keys 0.2, the limits 0.2 and copies 0.3.
+The next step would be strategies that write key indexes instead of instructions, at the price of a second interface beside `Plan`.

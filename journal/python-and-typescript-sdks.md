@@ -105,3 +105,23 @@ return about half of that; their gains were not measured apart. Three attempts t
 
 The stall timer first started when a call was queued, as in Rust. A batch leaves only when the application's callback returns,
 so a long callback looked like a silent executor. The timer now restarts when the first batch after a response is taken.
+
+## Python toward 20,000/s
+
+Three alternating runs of 3 s on a 32-vCPU AMD EPYC (family 25, model 1), against `quorate dev`, with the first step below:
+
+| load | before: landed; µs per intent | after |
+| --- | --- | --- |
+| 10,000 liquidations/s | 66, 100 and 100%; answer p50 149 to 482 ms | all; p50 100 to 136 ms |
+| 20,000 liquidations/s | 41, 11 and 9%; 62 to 75 | 81, 30 and 48%; 60 to 61 |
+| 15,000 `instructions`/s | 4 to 6%; 96 to 108 | 23 to 47%; 80 to 92 |
+
+1. Without I/O, on a loaded machine, a liquidation fell from 37 to 26 µs and 24 accounts from 56 to 41. Intents are encoded without Protobuf's objects (4.3 µs before, and 18.7 for the accounts).
+   The classes that each intent constructs are no longer frozen (3.6 µs before), and a like intent repeats the last route.
+2. A profile against an overloaded cluster had 42% in the reviews after changes of health, and 8% in the heap of timers. Those reviews now cover the expired calls at a bounded rate, as in Rust, and
+   the calls of one millisecond share a timer. TypeScript has the same bound.
+
+I expected the first step to reach the target, but under load an intent takes twice its time without I/O. The garbage collector takes 15%, the benchmark's own code 7%, asyncio's futures 10%, and
+about a hundred small calls the rest. Not built: compiling the package with mypyc, whose checks of argument types would replace the SDK's errors for bad input, and a binding to the Rust SDK. Both need native wheels.
+
+The unchanged TypeScript SDK landed all of 25,000 liquidations/s in five of those six runs, at 58 to 62 µs on 1.5 cores, and all of 15,000 `instructions`/s in three, at 92 to 97 µs.

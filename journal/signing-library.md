@@ -73,3 +73,21 @@ would be sent until a sample shows it, so the test at the start is the real prot
 An independent tester (a model) reviewed it. 82,688 signatures equalled OpenSSL's, at every length up to 4,199 and on four threads, and a scan of the memory after a call found no secret.
 
 The hash is linked into the library and not into the executor: `commonware-cryptography` has 136 dependencies. The library has a new name, so that neither an executor nor the installer takes the old one for it.
+
+## Without AVX-512
+
+`library_benchmark` on a quiet AMD EPYC (family 25, model 1), the fastest batch of each of three runs, in microseconds:
+
+| signer | 1,150 bytes | empty message |
+| --- | --- | --- |
+| aws-lc-rs | 13.51 to 13.52 | |
+| **`ED25519_sign` of aws-lc-sys** | 13.25 to 13.27 | 8.96 to 8.98 |
+| graviola | 13.17 to 13.18 | 8.77 to 8.79 |
+| ed25519-dalek | 23.8 to 23.9 | |
+
+The direct call saves the wrapper's allocations, and its update of a reference count that all workers share. graviola keeps the expanded key, which is its whole lead, and still panics on old CPUs.
+I expected its AVX2 SHA-512 to gain a microsecond, because aws-lc takes the scalar one on AMD. Both take 4.3 µs for the message.
+
+So two thirds are s2n-bignum's curve arithmetic, which both libraries share, and a third is hashing. A four-lane SHA-512 would save about 2.5 µs (estimated), and a batched inversion about 1. No library offers either with that
+arithmetic. dalek takes another hash, but its curve is 10 µs slower. aws-lc and graviola compile their hash in, so the prediction above cannot reach it. Composing RFC 8032 from s2n-bignum's functions would be our own cryptography.
+What is left is to sign fewer copies.

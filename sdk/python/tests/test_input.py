@@ -51,6 +51,32 @@ def test_concatenated_calls_are_one_batch() -> None:
     assert (read.get_intent_id, read.HasField("wait_ms")) == ("a", True)
 
 
+@pytest.mark.parametrize("number", [0, 127, 128, 16_384, 2**32 - 1])
+def test_protobuf_reads_every_field_of_an_encoded_intent(number: int) -> None:
+    address, text = Pubkey.from_string(UNHEALTHY_POSITION), "é" * 32
+    key, data = bytes(address), bytes(number % 1_000)
+    accounts = [AccountMeta(address, index % 2 == 0, index % 3 == 0) for index in range(number % 5)]
+    metas = [{"pubkey": key, "is_signer": each.is_signer, "is_writable": each.is_writable} for each in accounts]
+    instruction = {"program_id": key, "accounts": metas, "data": data}
+    weights = [{"mint": key, "weight_bps": number}]
+    cases: list[tuple[Any, dict[str, Any]]] = [
+        (Liquidation(address, number), {"liquidation": {"position": key, "version": number}}),
+        (Rebalance(address, {address: number}), {"rebalance": {"portfolio": key, "target_weights": weights}}),
+        (Custom(text, [address], data), {"custom": {"strategy": text, "addresses": [key], "parameters": data}}),
+        (
+            Instructions([Instruction(address, data, accounts)] * 2, [address]),
+            {"instructions": {"instructions": [instruction] * 2, "lookup_tables": [key]}},
+        ),
+    ]
+    options: dict[str, Any] = dict.fromkeys(["pinned_slot", "compute_unit_price", "min_solana_slot"], number << 32)
+    options |= {"window_ms": number, "compute_unit_limit": number, "dry_run": True, "label": text, "priority": "low"}
+    for action, fields in cases:
+        encoded = encode_submit(number, Intent(text, action, fee_payer=address, **options), number, number)
+        submit = {"intent_id": text, "triggered_at_ms": number, "fee_payer": key, **options, **fields}
+        expected = CallBatch(calls=[{"tag": number, "default_pin_slot": number, "submit": submit}])
+        assert CallBatch.FromString(encoded) == expected
+
+
 def test_json_instruction_equals_its_solders_form() -> None:
     account = AccountMeta(Pubkey.from_string(UNHEALTHY_POSITION), is_signer=False, is_writable=True)
     intents = [

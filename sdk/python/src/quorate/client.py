@@ -5,7 +5,6 @@ import contextlib
 import copy
 import itertools
 from collections.abc import Callable
-from functools import partial
 from typing import Any, Self
 
 from solders.pubkey import Pubkey
@@ -139,7 +138,7 @@ class Client:
         encoded = encode_submit(tag, intent, triggered_at_ms if triggered_at_ms > 0 else 0, default_pin_slot)
         window_ms = DEFAULT_WINDOW_MS if intent.window_ms is None else intent.window_ms
         deadline = now + compute_remaining_window_ms(window_ms, local_time_ms, unix_time_ms)
-        call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, partial(resolve_future, future))
+        call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, resolve_future, future)
         call.allows_backups = local_time_ms <= unix_time_ms + MAX_BACKUP_LEAD_MS and window_ms <= MAX_WINDOW_MS
         if named_slot is None:
             call.has_default_pin, call.pinned_slot = True, default_pin_slot
@@ -153,7 +152,7 @@ class Client:
         """The call is hedged like an intent with the default window."""
         self._driver.check_loop()
         future, now = self._driver.loop.create_future(), get_time_ms()
-        call = Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeout_ms, partial(resolve_future, future))
+        call = Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeout_ms, resolve_future, future)
         call.fixed_index = fixed_index
         self._driver.start_call(call, now)
         return future

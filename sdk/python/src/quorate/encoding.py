@@ -14,7 +14,7 @@ from .errors import RejectedError, create_field_error
 from .intent import Action, Address, Custom, Instructions, Intent, Liquidation, Rebalance
 from .v1 import intent_pb2
 from .v1.executor_pb2 import Call, CallBatch
-from .wire import encode_field, encode_varint, list_field_keys
+from .wire import encode_field, encode_unique_varint, encode_varint, list_field_keys
 
 MAX_INTENT_ID_BYTES = 128
 MAX_LABEL_BYTES = 64
@@ -78,7 +78,7 @@ def encode_submit(tag: int, intent: Intent, triggered_at_ms: int, default_pin_sl
     if len(content) > MAX_INTENT_BYTES:
         description = f"intent: expected at most {MAX_INTENT_BYTES} encoded bytes, got {len(content)}"
         raise RejectedError(413, "request_too_large", description)
-    call = CALL_KEYS["tag"] + encode_varint(tag) + encode_field(CALL_KEYS["submit"], content)
+    call = CALL_KEYS["tag"] + encode_unique_varint(tag) + encode_field(CALL_KEYS["submit"], content)
     if default_pin_slot is not None:
         call += CALL_KEYS["default_pin_slot"] + encode_varint(default_pin_slot)
     return encode_field(CALLS_KEY, call)
@@ -104,9 +104,9 @@ def is_utf8(text: object, max_bytes: int) -> bool:
 
 def parse_intent_id(intent_id: str) -> int | None:
     """Validates `intent_id`, and returns its slot if it has the slot-bound form."""
-    if not intent_id or not is_utf8(intent_id, MAX_INTENT_ID_BYTES):
+    if not is_utf8(intent_id, MAX_INTENT_ID_BYTES) or not intent_id:
         expected = f"1 to {MAX_INTENT_ID_BYTES} bytes of UTF-8"
-    elif not intent_id.startswith("@"):
+    elif intent_id[0] != "@":
         return None
     elif (match := SLOT_BOUND_ID.match(intent_id)) and (slot := int(match[1])) < 1 << 64:
         return slot

@@ -15,7 +15,8 @@ MAX_BACKUP_LEAD_MS = 500
 
 def compute_remaining_window_ms(window_ms: int, triggered_at_ms: int, unix_time_ms: float) -> float:
     """Returns for how long after `unix_time_ms` an executor may accept a backup of a trigger at `triggered_at_ms`."""
-    return window_ms + min(triggered_at_ms - unix_time_ms, MAX_BACKUP_LEAD_MS)
+    lead_ms = triggered_at_ms - unix_time_ms
+    return window_ms + (lead_ms if lead_ms < MAX_BACKUP_LEAD_MS else MAX_BACKUP_LEAD_MS)
 
 
 @dataclass(slots=True)

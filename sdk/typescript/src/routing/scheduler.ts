@@ -19,9 +19,17 @@ const RESEND_INTERVAL_MS = 100;
 const MAX_RESEND_PERIOD_MS = 10_000;
 /** The interval divided by the golden ratio, which spreads consecutive tags evenly over any period. */
 const RESEND_STRIDE_MS = 61.803;
+/**
+ * After a review of all calls, the next waits this long for each thousand that are not live. That bounds the time of
+ * such reviews, however often the executors' health changes.
+ */
+const FULL_REVIEW_STEP_MS = 5;
 
 export class Scheduler {
   readonly calls = new Map<number, Call>();
+  readonly #liveCalls = new Set<Call>();
+  #fullReviewAt = -Infinity;
+  #isFullReviewDue = false;
   /** Tags by time. An entry is stale unless its time is its call's `reviewAt`. */
   readonly #reviews = new FlatQueue<number>();
 
@@ -38,6 +46,7 @@ export class Scheduler {
     if (call.fixedIndex !== undefined && !fixedLink) throw table.explainUnavailability(call.fixedIndex);
     this.calls.set(call.tag, call);
     call.isLive = now < call.deadline;
+    if (call.isLive) this.#liveCalls.add(call);
     call.overdueAt = Math.min((now + call.deadline) / 2, now + MAX_OVERDUE_DELAY_MS);
     dispatcher.budget.liveCount += Number(call.isLive);
     dispatcher.budget.recordCall();
@@ -61,6 +70,7 @@ export class Scheduler {
 
   endLiveness(call: Call): void {
     this.dispatcher.budget.liveCount -= Number(call.isLive);
+    this.#liveCalls.delete(call);
     call.isLive = false;
   }
 
@@ -80,6 +90,10 @@ export class Scheduler {
 
   /** Discards stale entries, and returns the time of the earliest review. */
   getTimer(): number {
+    return Math.min(this.#findReviewTime(), this.#isFullReviewDue ? this.#fullReviewAt : Infinity);
+  }
+
+  #findReviewTime(): number {
     for (; this.#reviews.length > 0; this.#reviews.pop()) {
       const time = this.#reviews.peekValue()!;
       if (this.calls.get(this.#reviews.peek()!)?.reviewAt === time) return time;
@@ -88,7 +102,8 @@ export class Scheduler {
   }
 
   handleTimer(now: number): void {
-    while (this.getTimer() <= now) {
+    if (this.#isFullReviewDue && now >= this.#fullReviewAt) this.handleHealthChange(now);
+    while (this.#findReviewTime() <= now) {
       const call = this.calls.get(this.#reviews.pop()!)!;
       call.reviewAt = Infinity;
       this.reviewCall(call, now);
@@ -99,12 +114,17 @@ export class Scheduler {
   handleHealthChange(now: number): void {
     this.table.updatePin();
     const working = this.table.getEndpoints(Health.Slow);
-    for (const call of this.calls.values()) {
-      if (working !== 0 && call.isRetrying && call.isLive) call.resendAt = undefined;
+    this.#isFullReviewDue = now < this.#fullReviewAt;
+    if (!this.#isFullReviewDue) {
+      this.#fullReviewAt = now + Math.floor((this.calls.size - this.#liveCalls.size) / 1000) * FULL_REVIEW_STEP_MS;
     }
+    for (const call of this.#liveCalls) {
+      if (working !== 0 && call.isRetrying) call.resendAt = undefined;
+    }
+    const calls = this.#isFullReviewDue ? this.#liveCalls : this.calls.values();
     // An outage leaves many calls that await a resend. Only a permanent error affects those.
     const hasPermanentError = this.table.hasPermanentError();
-    const due = [...this.calls.values()].filter((call) => hasPermanentError || now >= (call.resendAt ?? now));
+    const due = [...calls].filter((call) => hasPermanentError || now >= (call.resendAt ?? now));
     const affected = due.filter((call) => call.isLive || !(call.waiting & working));
     for (const call of affected.reverse()) this.reviewCall(call, now);
   }

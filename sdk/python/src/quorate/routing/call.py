@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
-from typing import Literal
+from typing import Any, Literal
 
 from ..answers import Answer
 from ..encoding import replace_default_pin
@@ -35,7 +35,9 @@ class Call:
     """A read ends with any answer. The others are followed until the answer is final."""
     deadline: float
     expires_at: float
-    on_finish: Callable[[Answer | QuorateError], None]
+    on_finish: Callable[[Any, Answer | QuorateError], None]
+    context: Any = None
+    """The first argument of `on_finish`. A closure would be three more objects for the garbage collector."""
     pinned_slot: int | None = None
     """The intent's pin, named or not. It tells an invalid pin from an executor that lags."""
     has_default_pin: bool = False

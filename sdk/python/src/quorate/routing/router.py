@@ -157,8 +157,16 @@ class Router:
         for tag, reply in replies:
             if is_backup_error := tag in backup_tags and isinstance(reply, RejectedError):
                 backup_tags.remove(tag)
-            if (call := calls.get(tag)) is not None and (call.list_holders() | call.expired_backups) & link.mask:
+            if (call := calls.get(tag)) is None or not (call.waiting | call.backups | call.expired_backups) & link.mask:
+                continue
+            if not isinstance(reply, Submitted):
                 self._handle_reply(call, link, reply, is_backup_error, now)
+                continue
+            if reply.solana_slot is not None:
+                self.table.record_landing(reply.slot)
+            if call.charged:
+                self._refund_landed_copy(call, link)
+            self.scheduler.finish_call(call, reply)
         if link.health != previous_health:
             self._handle_health_change(now)
 
@@ -189,11 +197,6 @@ class Router:
             call.indeterminate_reason = reply.reason
             self._back_off(call, now)
         else:
-            if isinstance(reply, Submitted):
-                if reply.solana_slot is not None:
-                    self.table.record_landing(reply.slot)
-                if call.charged:
-                    self._refund_landed_copy(call, link)
             self.scheduler.finish_call(call, reply)
 
     def _handle_provisional(self, call: Call, link: Link, provisional: Provisional) -> None:

@@ -1,7 +1,7 @@
 """The calls without a result, and what happens when a call's timer fires or an executor's health changes."""
 
 import heapq
-from math import inf
+from math import ceil, inf
 
 from ..answers import Answer
 from ..errors import InDoubtError, QuorateError, RejectedError, create_unreachable_error
@@ -17,14 +17,20 @@ RESEND_INTERVAL_MS = 100
 MAX_RESEND_PERIOD_MS = 10_000
 # The interval divided by the golden ratio, which spreads consecutive tags evenly over any period.
 RESEND_STRIDE_MS = 61.803
+# After a review of all calls, the next waits this long for each thousand that are not live. Such reviews so take
+# about 5% of the time, however often the executors' health changes.
+FULL_REVIEW_STEP_MS = 20
 
 
 class Scheduler:
     def __init__(self, table: LinkTable, dispatcher: Dispatcher) -> None:
         self._table, self._dispatcher, self._budget = table, dispatcher, dispatcher.budget
         self.calls: dict[int, Call] = {}
-        # A heap of times and tags. An entry is stale unless its time is its call's `review_at`.
-        self._reviews: list[tuple[float, int]] = []
+        self._live_calls: dict[int, Call] = {}
+        # The tags by the time of their review, and a heap of those times. Only a call's `review_at` counts.
+        self._reviews: dict[float, list[int]] = {}
+        self._review_times: list[float] = []
+        self._full_review_at, self._is_full_review_due = -inf, False
 
     def start_call(self, call: Call, now: float) -> None:
         """Raises `RejectedError` if no executor will take the call."""
@@ -34,9 +40,14 @@ class Scheduler:
         if call.fixed_index is not None and call.fixed_index not in table.links:
             raise table.explain_unavailability(call.fixed_index)
         self.calls[call.tag] = call
-        call.is_live = now < call.deadline
-        call.overdue_at = now + min((call.deadline - now) / 2, MAX_OVERDUE_DELAY_MS)
-        self._budget.live_count += call.is_live
+        if now < call.deadline:
+            call.is_live, self._live_calls[call.tag] = True, call
+            self._budget.live_count += 1
+        # The calls of one millisecond share a time.
+        half_window_ms = (call.deadline - now) / 2
+        call.overdue_at = ceil(
+            now + (half_window_ms if half_window_ms < MAX_OVERDUE_DELAY_MS else MAX_OVERDUE_DELAY_MS)
+        )
         self._budget.record_call()
         dispatcher.statistics.call_count += 1
         if call.fixed_index is not None:
@@ -44,16 +55,19 @@ class Scheduler:
         elif not dispatcher.send_first_copies(call, now):
             self.review_call(call, now)
             return
-        self._set_review_time(call, min(call.overdue_at, call.expires_at) if call.is_live else call.expires_at)
+        is_overdue_first = call.is_live and call.overdue_at < call.expires_at
+        self._set_review_time(call, call.overdue_at if is_overdue_first else call.expires_at)
 
     def finish_call(self, call: Call, result: Answer | QuorateError) -> None:
         del self.calls[call.tag]
         self.end_liveness(call)
-        call.on_finish(result)
+        call.on_finish(call.context, result)
 
     def end_liveness(self, call: Call) -> None:
-        self._budget.live_count -= call.is_live
-        call.is_live = False
+        if call.is_live:
+            del self._live_calls[call.tag]
+            self._budget.live_count -= 1
+            call.is_live = False
 
     def expire_call(self, call: Call, error: RejectedError | None = None) -> None:
         """`error` is the result of a call that had no effect, and defaults to the reason that it had none."""
@@ -70,20 +84,21 @@ class Scheduler:
             self.finish_call(call, (error.is_transient and call.last_error) or error)
 
     def get_timer(self) -> float:
-        """Discards stale entries."""
-        reviews = self._reviews
-        while reviews:
-            time, tag = reviews[0]
-            if (call := self.calls.get(tag)) is not None and call.review_at == time:
-                return time
-            heapq.heappop(reviews)
-        return inf
+        """Discards the times whose calls have all finished."""
+        times = self._review_times
+        while times and self.calls.keys().isdisjoint(self._reviews[times[0]]):
+            del self._reviews[heapq.heappop(times)]
+        return min(times[0] if times else inf, self._full_review_at if self._is_full_review_due else inf)
 
     def handle_timer(self, now: float) -> None:
-        while self.get_timer() <= now:
-            call = self.calls[heapq.heappop(self._reviews)[1]]
-            call.review_at = inf
-            self.review_call(call, now)
+        if self._is_full_review_due and now >= self._full_review_at:
+            self.handle_health_change(now)
+        while self._review_times and self._review_times[0] <= now:
+            time = heapq.heappop(self._review_times)
+            for tag in sorted(self._reviews.pop(time)):
+                if (call := self.calls.get(tag)) is not None and call.review_at == time:
+                    call.review_at = inf
+                    self.review_call(call, now)
 
     def handle_health_change(self, now: float) -> None:
         """Reviews the live calls, and those that no working executor has. The newest get the retry budget first.
@@ -91,11 +106,15 @@ class Scheduler:
         An outage leaves many calls that await a resend. Only a permanent error affects those.
         """
         working, has_permanent_error = self._table.working, self._table.has_permanent_error()
-        for call in self.calls.values():
-            if working and call.is_retrying and call.is_live:
+        self._is_full_review_due = now < self._full_review_at
+        if not self._is_full_review_due:
+            self._full_review_at = now + (len(self.calls) - len(self._live_calls)) // 1_000 * FULL_REVIEW_STEP_MS
+        for call in self._live_calls.values():
+            if working and call.is_retrying:
                 call.resend_at = None
-        due = [call for call in self.calls.values() if has_permanent_error or now >= (call.resend_at or now)]
-        for call in [call for call in reversed(due) if call.is_live or not call.waiting & working]:
+        calls = reversed((self._live_calls if self._is_full_review_due else self.calls).values())
+        affected = [call for call in calls if call.is_live or not call.waiting & working]
+        for call in [call for call in affected if has_permanent_error or now >= (call.resend_at or now)]:
             self.review_call(call, now)
 
     def review_call(self, call: Call, now: float) -> None:
@@ -150,4 +169,7 @@ class Scheduler:
     def _set_review_time(self, call: Call, time: float) -> None:
         if time != call.review_at:
             call.review_at = time
-            heapq.heappush(self._reviews, (time, call.tag))
+            if (tags := self._reviews.get(time)) is None:
+                tags = self._reviews[time] = []
+                heapq.heappush(self._review_times, time)
+            tags.append(call.tag)
