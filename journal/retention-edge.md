@@ -29,6 +29,8 @@ executor knew the result. Raising the watermark, in contrast, is always safe, be
 3. A closed intent stays, and holds the checkpoint, until every member of the epoch reports a synced watermark past its pin. Later members copy that watermark, so no later view accepts a value.
 4. An accepted value may have become final before that. Its holder asks for the outcome. If none comes, it raises the watermark past the value's slot, and all exports report the period.
 5. Any known intent stays until the executor has verified the blocks through its expiry.
+6. A store drops only the landings of verified blocks, and never takes a provisional one of those again. In seed 32000300, found after rules 1 to 5, every voter dropped a landing and got it back from
+   the one executor that knew it only from its block. All five then raised the alarm.
 
 The cost of rule 2 is that one executor's short retention makes all answer 410 for old ids without an outcome. That already happened at each executor's next start.
 Rule 4 marks all earlier periods as incomplete, but needs a member to miss an outcome for the grace and `lifetime_slots` and 16 more slots.

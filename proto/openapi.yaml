@@ -724,6 +724,7 @@ components:
         - disk_free_bytes
         - disk_total_bytes
         - damaged_outcome_count
+        - provisional_landing_count
         - peers
         - answer_latency
         - time_ms
@@ -766,6 +767,7 @@ components:
         disk_free_bytes: { type: integer, minimum: 0 }
         disk_total_bytes: { type: integer, minimum: 0 }
         damaged_outcome_count: { type: integer, minimum: 0 }
+        provisional_landing_count: { type: integer, minimum: 0 }
         peers: { type: array, items: { $ref: "#/components/schemas/PeerStatus" } }
         answer_latency: { type: array, items: { $ref: "#/components/schemas/LatencyBucket" } }
         time_ms: { type: integer, minimum: 0 }

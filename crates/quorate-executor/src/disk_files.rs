@@ -105,9 +105,11 @@ fn open_log(directory: &DataDirectory, listener: &(impl LogListener + Clone + Sy
 }
 
 fn decode_records(batch: &RecordBatch) -> anyhow::Result<Vec<LogRecord>> {
-    let records: Result<Vec<_>, _> =
-        batch.iter().filter(|bytes| !is_fingerprint(bytes)).map(LogRecord::decode).collect();
-    records.context("cannot decode a log record")
+    let mut records = Vec::new();
+    for bytes in batch.iter().filter(|bytes| !is_fingerprint(bytes)) {
+        crate::log_codec::decode_records(bytes, &mut records).context("cannot decode a log record")?;
+    }
+    Ok(records)
 }
 
 /// Logs a corruption and returns `None` for it.

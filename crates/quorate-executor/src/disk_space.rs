@@ -88,8 +88,8 @@ mod tests {
     #[test]
     fn warning_comes_hours_before_the_disk_is_full() {
         assert_eq!(find_warning_minutes(1_000 * GB, PEAK_COUNT_PER_SAMPLE), 359);
-        // This disk lasts only 206 minutes.
-        assert_eq!(find_warning_minutes(100 * GB, PEAK_COUNT_PER_SAMPLE), 176);
+        // This disk lasts only 205 minutes.
+        assert_eq!(find_warning_minutes(100 * GB, PEAK_COUNT_PER_SAMPLE), 175);
         assert!(SpaceHistory::default().add_sample(2 * GB, 100 * GB, 0).is_low);
     }
 

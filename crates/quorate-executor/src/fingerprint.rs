@@ -13,7 +13,7 @@ use quorate_storage::{OutcomeStore, RecordBatch, StorageError, StoreFingerprint}
 use quorate_types::Slot;
 use quorate_wire::LogRecord;
 
-use crate::active_version::get_active_version;
+use crate::log_codec;
 
 const RECORD_TAG: u8 = 0;
 
@@ -74,7 +74,7 @@ impl FingerprintWriter {
 
     /// Adds `records` to `batch`, and the last fingerprint if they include a progress. It takes no lock.
     pub fn encode_records(&self, records: &[LogRecord], batch: &mut RecordBatch) {
-        records.iter().for_each(|record| batch.push_with(|output| record.encode(get_active_version(), output)));
+        log_codec::encode_records(records, batch);
         if records.iter().any(is_progress) {
             self.encode_fingerprint(batch);
         }

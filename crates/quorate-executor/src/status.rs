@@ -7,15 +7,19 @@ use quorate_config::{ExecutorConfig, PublicKey};
 use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
 use quorate_ledger::{RejectionCause, SendFailure};
 use quorate_membership::MembershipTracker;
+use quorate_recovery::HistoryProgress;
 use quorate_spending::CapUsage;
 use quorate_transport::PeerLinks;
-use quorate_types::{ExecutorIndex, ExecutorSet, FeePayerId, Fingerprint, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, FeePayerId, Fingerprint, Slot};
 use quorate_wire::{HealthStatus, NodeState};
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
 use crate::driver::ProcessNode;
 use crate::event_log::Counters;
 use crate::health::list_problems;
+
+/// The ledger's mean slot lasts at least this share of `slot_ms`.
+const MIN_SLOT_PERCENT: u64 = 90;
 
 /// What the network thread knows of the executor.
 pub struct StatusSources<'a> {
@@ -65,10 +69,7 @@ impl StatusSources<'_> {
             last_mismatch_time_ms: own_mismatch.map(|(time_us, _)| time_us / 1000),
             alarm_count: driver.alarms.get_count(),
             last_alarm: driver.alarms.describe_last_alarm(),
-            recovery_wait: self
-                .tracker
-                .get_recovery_wait()
-                .map(|wait| wait.describe(self.config.topology.get_executor_names())),
+            recovery_wait: self.describe_recovery(),
             epoch: view.epoch_number,
             members: self.list_names(view.members),
             synced_members: self.list_names(view.synced_members),
@@ -76,18 +77,32 @@ impl StatusSources<'_> {
             disk_total_bytes: disk_space.total_bytes,
             damaged_outcome_count: (driver.disk.store.count_damaged_records() + self.node.count_inherited_hashes())
                 as u64,
+            provisional_landing_count: self.node.count_undecided_landings() as u64,
             log_backlog_ms: to_ms(log_backlog_us as i64),
             peers: cluster.peers.iter().map(|peer| self.collect_peer_status(&counters, peer)).collect(),
             ..ExecutorStatus::default()
         }
     }
 
-    /// An id that is bound to a slot below the floor got its outcome within `lifetime_slots` of that slot.
+    fn describe_recovery(&self) -> Option<String> {
+        let names = self.config.topology.get_executor_names();
+        let wait = self.tracker.get_recovery_wait()?.describe(names);
+        let Some(HistoryProgress { supplier, total_count, remaining_count }) = self.node.get_history_progress() else {
+            return Some(wait);
+        };
+        let (copied_count, supplier) = (total_count - remaining_count, &names[supplier]);
+        Some(format!("it has copied {copied_count} of about {total_count} outcomes from {supplier}"))
+    }
+
+    /// Only outcomes before the watermark's block can be missing. Its time is estimated from the nearest later block whose time
+    /// is known, because the error grows with the distance. The estimate is late even if the slots are shorter than `slot_ms`.
     fn estimate_retained_since_ms(&self) -> Option<u64> {
-        let (settings, floor) = (&self.config.settings, self.state.retention_watermark);
-        let retained_slot_count = self.followed_slot.saturating_sub(floor + settings.lifetime_slots);
-        (floor > 0)
-            .then(|| (self.node.get_timestamp_us() / 1000).saturating_sub(retained_slot_count * settings.slot_ms))
+        let settings = &self.config.settings;
+        let slot = Some(self.state.retention_watermark).filter(|&slot| slot > 0)? + settings.lifetime_slots;
+        let present = BlockTime { slot: self.followed_slot, time_ms: self.node.get_timestamp_us() / 1000 };
+        let later = self.node.get_driver().disk.store.find_later_block(slot).unwrap_or(present);
+        let min_distance_ms = later.slot.saturating_sub(slot) * settings.slot_ms * MIN_SLOT_PERCENT / 100;
+        Some((later.time_ms + 1).saturating_sub(min_distance_ms))
     }
 
     fn list_names(&self, executors: ExecutorSet) -> Vec<String> {

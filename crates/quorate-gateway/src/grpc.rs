@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use quorate_api::limits::{MAX_MESSAGE_BYTES, MAX_OUTCOME_PAGE_LENGTH};
+use quorate_api::limits::MAX_MESSAGE_BYTES;
 use quorate_api::proto::executor_server::{Executor, ExecutorServer};
 use quorate_api::proto::{
     CallBatch, ClearAlarmsRequest, ClearedAlarms, ExecutorStatus, ExplainIntentRequest, Explanation,
@@ -120,15 +120,12 @@ impl Executor for GrpcService {
         let (tokens, token_hash) = (self.service.tokens.clone(), caller.record.sha256);
         let reader = OutcomeReader::open(self.service.clone(), caller, request).await;
         self.respond(reader.map(|reader| {
-            let pages = futures::stream::try_unfold((reader, Duration::ZERO), move |(mut reader, wait)| {
-                let tokens = tokens.clone();
-                async move {
-                    let page = reader.read_page(MAX_OUTCOME_PAGE_LENGTH, wait).await?;
-                    tokens.find_caller(&token_hash)?.check_scope(Scope::Read)?;
-                    Ok(Some((page, (reader, OUTCOME_PAGE_INTERVAL))))
-                }
-            });
-            pages.boxed()
+            let check_token = move |page: Result<OutcomePage, ApiError>| -> Result<_, ApiError> {
+                let page = page?;
+                tokens.find_caller(&token_hash)?.check_scope(Scope::Read)?;
+                Ok(page)
+            };
+            reader.into_pages(OUTCOME_PAGE_INTERVAL).map(move |page| check_token(page).map_err(Status::from)).boxed()
         }))
     }
 

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{Stream, StreamExt};
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
-use quorate_types::{BlockTime, IntentKey, OutcomeFilter, TokenId};
+use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, TokenId};
 use tokio::time::Instant;
 
 use crate::cursor::OutcomeCursor;
@@ -16,6 +17,27 @@ use crate::validator::check_ready;
 
 /// How often a reader at the end of the store looks for new outcomes.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A stream formats this many pages at once, because that takes longer than their reads.
+const MAX_FORMATTED_PAGE_COUNT: usize = 3;
+
+/// A page without its rows, and the outcomes that become them.
+struct UnformattedPage(OutcomePage, Vec<(u64, Outcome)>);
+
+impl UnformattedPage {
+    async fn format_rows(self, service: &Arc<Service>, caller: &Caller) -> Result<OutcomePage, ApiError> {
+        let Self(page, outcomes) = self;
+        if outcomes.is_empty() {
+            return Ok(page);
+        }
+        let format = move |service: &Service| {
+            let (names, executor_names) = (service.update_names(), &service.settings.executor_names);
+            let rows = outcomes.iter().map(|(_, outcome)| names.describe_outcome(outcome, executor_names));
+            Ok(OutcomePage { outcomes: rows.collect(), ..page })
+        };
+        service.run_read(caller, format).await
+    }
+}
 
 pub(crate) struct OutcomeReader {
     service: Arc<Service>,
@@ -61,6 +83,32 @@ impl OutcomeReader {
 
     /// Waits at most `wait` for an outcome after the cursor, and returns the next ones that match the filter.
     pub async fn read_page(&mut self, max_length: usize, wait: Duration) -> Result<OutcomePage, ApiError> {
+        self.wait_for_page(max_length, wait).await?.format_rows(&self.service, &self.caller).await
+    }
+
+    /// Returns the pages in order: the first at once, and each later one after at most `interval`. Tasks read and format them,
+    /// so that a consumer that stalls holds none of its token's permits.
+    pub fn into_pages(mut self, interval: Duration) -> impl Stream<Item = Result<OutcomePage, ApiError>> {
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(MAX_FORMATTED_PAGE_COUNT);
+        tokio::spawn(async move {
+            let mut wait = Duration::ZERO;
+            while let Ok(permit) = sender.reserve().await {
+                let page = tokio::select! {
+                    page = self.wait_for_page(MAX_OUTCOME_PAGE_LENGTH, std::mem::replace(&mut wait, interval)) => page,
+                    () = sender.closed() => return,
+                };
+                let (service, caller, is_last) = (self.service.clone(), self.caller.clone(), page.is_err());
+                permit.send(tokio::spawn(async move { page?.format_rows(&service, &caller).await }));
+                if is_last {
+                    return;
+                }
+            }
+        });
+        let tasks = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+        tasks.then(async |task| task.await.map_err(|error| ErrorCode::Internal.with_message(error))?)
+    }
+
+    async fn wait_for_page(&mut self, max_length: usize, wait: Duration) -> Result<UnformattedPage, ApiError> {
         let deadline = Instant::now() + wait;
         let previous_sequence = self.next_sequence;
         loop {
@@ -68,7 +116,7 @@ impl OutcomeReader {
             if store.get_synced_count() > previous_sequence || Instant::now() >= deadline {
                 let page = self.search_store(max_length).await?;
                 // A token filter makes no progress at a provisional landing.
-                if page.position > previous_sequence || Instant::now() >= deadline {
+                if page.0.position > previous_sequence || Instant::now() >= deadline {
                     return Ok(page);
                 }
             }
@@ -76,7 +124,7 @@ impl OutcomeReader {
         }
     }
 
-    async fn search_store(&mut self, max_length: usize) -> Result<OutcomePage, ApiError> {
+    async fn search_store(&mut self, max_length: usize) -> Result<UnformattedPage, ApiError> {
         let (state, store) = (self.service.get_engine_state(), self.service.engine.get_outcome_store());
         check_ready(&state)?;
         // The store has synced the outcomes before a checkpoint when that is published.
@@ -84,32 +132,25 @@ impl OutcomeReader {
         self.pending_checkpoint.get_or_insert((state.checkpoint, end_sequence));
         let (filter, mut sequences) = (self.filter.clone(), self.next_sequence..end_sequence);
         let search = move |service: &Service| {
-            let (store, names) = (service.engine.get_outcome_store(), service.update_names());
+            let store = service.engine.get_outcome_store();
             if filter.token.is_some() {
                 let filter = OutcomeFilter { token: None, needs_provisional: true, ..filter.clone() };
                 let page = store.search(sequences.clone(), 1, &filter).map_err(report_disk_error)?;
                 sequences.end = page.outcomes.first().map_or(page.next_sequence, |(sequence, _)| *sequence);
             }
             let page = store.search(sequences, max_length, &filter).map_err(report_disk_error)?;
-            let (executor_index, executor_names) = (service.settings.executor_index, &service.settings.executor_names);
-            let cursor = OutcomeCursor { executor_index, next_sequence: page.next_sequence, epoch: store.get_epoch() };
-            Ok(OutcomePage {
-                outcomes: page
-                    .outcomes
-                    .iter()
-                    .map(|(_, outcome)| names.describe_outcome(outcome, executor_names))
-                    .collect(),
-                next_cursor: cursor.to_string(),
-                position: page.next_sequence,
-                end_position: store.get_count(),
-                ..OutcomePage::default()
-            })
+            let (executor_index, position) = (service.settings.executor_index, page.next_sequence);
+            let next_cursor =
+                OutcomeCursor { executor_index, next_sequence: position, epoch: store.get_epoch() }.to_string();
+            let header =
+                OutcomePage { next_cursor, position, end_position: store.get_count(), ..OutcomePage::default() };
+            Ok(UnformattedPage(header, page.outcomes))
         };
-        let mut page = self.service.run_read(&self.caller, search).await?;
+        let UnformattedPage(mut page, outcomes) = self.service.run_read(&self.caller, search).await?;
         self.next_sequence = page.position;
         let passed = self.pending_checkpoint.take_if(|(_, outcome_count)| *outcome_count <= page.position);
         (page.checkpoint_slot, page.checkpoint_time_ms) = passed.map(|(block, _)| (block.slot, block.time_ms)).unzip();
-        Ok(page)
+        Ok(UnformattedPage(page, outcomes))
     }
 }
 

@@ -41,9 +41,12 @@ impl<D: Driver> Node<D> {
     async fn store_checkpoint(&self) -> Slot {
         let coverage = self.create_coverage().await;
         let outcome_count = self.driver.sync_store().await;
-        let retention_watermark = self.store_progress(Some((coverage, outcome_count)), 0).await;
+        // A comparison would bring back a dropped landing of a block that is not verified.
+        let view = self.get_view();
+        let verified_watermark = view.retention_watermark.min(view.verified_slot + 1);
+        self.store_progress(Some((coverage, outcome_count)), 0).await;
         self.checkpoint.store(self.get_checkpoint().max(coverage.checkpoint));
-        retention_watermark.min(self.settings.compute_retention_watermark(coverage.followed.slot))
+        verified_watermark.min(self.settings.compute_retention_watermark(coverage.followed.slot))
     }
 
     /// Returns the block before which the store has synced every outcome, except for those that the retention drops.
@@ -58,7 +61,8 @@ impl<D: Driver> Node<D> {
             let blocks = self.recovery.blocks.lock();
             (blocks.get_followed_block(), blocks.get_verified_block())
         };
-        let checkpoint = self.find_checkpoint(verified).await.unwrap_or_default();
+        let copied = self.recovery.history.lock().get_complete_block();
+        let checkpoint = self.find_checkpoint(verified).await.unwrap_or_default().max(copied);
         // An inherited hash may stand for an outcome of any slot.
         if self.count_inherited_hashes() > 0 {
             Coverage::default()
@@ -79,13 +83,12 @@ impl<D: Driver> Node<D> {
         Some(self.find_earliest_close_time().map_or(block, |close_block| close_block.min(block)))
     }
 
-    /// Syncs the progress with at least these values, and returns its retention watermark. Every shard then has that floor,
+    /// Syncs the progress with at least these values. Every shard then has its retention watermark,
     /// and so cannot take a dropped outcome for one that never was.
-    pub(super) async fn store_progress(&self, synced: Option<(Coverage, u64)>, retention_watermark: Slot) -> Slot {
+    pub(super) async fn store_progress(&self, synced: Option<(Coverage, u64)>, retention_watermark: Slot) {
         let create_input = |reply| RouterInput::AppendCheckpoint { synced, retention_watermark, reply };
-        let retention_watermark = self.query_router(create_input).await;
+        self.query_router(create_input).await;
         self.driver.sync_log().await;
         self.query_shards(ShardInput::Flush).await;
-        retention_watermark
     }
 }

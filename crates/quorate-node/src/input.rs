@@ -129,12 +129,12 @@ pub enum RouterInput<W> {
     },
     /// See [`Effects::demanded_watermark`](quorate_voting::Effects::demanded_watermark).
     DemandedWatermark(Slot),
-    /// Appends the present progress, raised to these values. The reply is its retention watermark.
+    /// Appends the present progress, raised to these values.
     AppendCheckpoint {
         /// The coverage that a sync of the store has completed, and that sync's count of outcomes.
         synced: Option<(Coverage, u64)>,
         retention_watermark: Slot,
-        reply: oneshot::Sender<Slot>,
+        reply: oneshot::Sender<()>,
     },
     CallTracker(TrackerCall),
     Command(OperatorCommand, oneshot::Sender<()>),

@@ -70,6 +70,8 @@ pub struct NodeSettings {
     pub max_closed_count: usize,
     /// The most damaged records in one round of the repair.
     pub repair_batch_size: usize,
+    /// A start or a join that lacks this many outcomes before a source's checkpoint copies them from one source.
+    pub min_history_count: u64,
     pub record_identity: RecordIdentity,
     /// Whether landings are answered only once [`Node::find_min_pin_slot`] covers them at every executor.
     pub has_pin_reports: bool,
@@ -86,6 +88,7 @@ impl NodeSettings {
             max_live_count: 400_000,
             max_closed_count: 2_000_000,
             repair_batch_size: 65_536,
+            min_history_count: 1 << 20,
             record_identity: RecordIdentity::default(),
             has_pin_reports: false,
         }
@@ -164,7 +167,7 @@ impl<D: Driver> Node<D> {
             is_disk_complete: AtomicBool::new(replay.progress.is_complete),
             last_logged_slot: AtomicU64::new(Slot::MAX),
             checkpoint: AtomicCell::new(replay.progress.coverage.checkpoint),
-            recovery: RecoveryState::new(replay),
+            recovery: RecoveryState::new(replay, settings.min_history_count),
             spending,
         };
         node.restore_intents(&replay.unfinished);

@@ -46,6 +46,14 @@ impl<D: Driver> Node<D> {
         self.recovery.has_inherited_hash(|| D::hash_key(key))
     }
 
+    pub fn get_history_progress(&self) -> Option<quorate_recovery::HistoryProgress> {
+        self.recovery.history.lock().get_progress()
+    }
+
+    pub fn count_undecided_landings(&self) -> usize {
+        self.recovery.undecided_landing_count.load(Ordering::Relaxed)
+    }
+
     pub fn count_inherited_hashes(&self) -> usize {
         self.recovery.count_inherited_hashes()
     }

@@ -247,8 +247,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::AppendCheckpoint { synced, retention_watermark, reply } => {
                 synced.into_iter().for_each(|(coverage, count)| self.tracker.raise_coverage(coverage, count));
                 self.tracker.raise_retention_watermark(retention_watermark);
-                let retention_watermark = self.append_checkpoint();
-                self.reply_to_task(reply, retention_watermark);
+                self.append_checkpoint();
+                self.reply_to_task(reply, ());
             }
             RouterInput::CallTracker(call) => {
                 let send_reply = call(&mut self.tracker, &self.node.recovery);
@@ -315,12 +315,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let _ = reply.send(result);
     }
 
-    /// Appends the present progress, with the retention watermark raised as far as the settings permit. Returns the watermark.
-    fn append_checkpoint(&mut self) -> Slot {
+    /// Appends the present progress, with the retention watermark raised as far as the settings permit.
+    fn append_checkpoint(&mut self) {
         let followed_slot = self.tracker.get_persistent_state().coverage.followed.slot;
         self.raise_retention_watermark(if self.node.is_ready() { followed_slot } else { 0 });
         self.tracker.append_persistent_state();
-        self.tracker.get_persistent_state().retention_watermark
     }
 
     /// Raises the watermark to the retention's distance from `slot`, and publishes it to the shards.

@@ -16,10 +16,12 @@ impl LoggedRequests {
         Self(intents.map(|intent| (intent.terms.key, intent.requests.clone())).collect())
     }
 
-    /// Completes the replica of a peer that may know the landing from its block alone.
-    pub fn complete_outcome(&self, outcome: &mut Outcome) {
-        if let Some(requests) = self.0.get(&outcome.key) {
-            RequestSummary::complete_outcome(requests, outcome);
+    /// Completes the replicas of a peer that may know a landing from its block alone.
+    pub fn complete_outcomes(&self, outcomes: &mut [Outcome]) {
+        for outcome in outcomes.iter_mut().filter(|outcome| outcome.is_provisional) {
+            if let Some(requests) = self.0.get(&outcome.key) {
+                RequestSummary::complete_outcome(requests, outcome);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The state that the tasks of this crate share.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
 
 use parking_lot::{Mutex, RwLock};
 use quorate_types::{IntentKey, MAX_EXECUTOR_COUNT, Outcome};
@@ -8,7 +9,7 @@ use quorate_wire::{InheritedDamage, StorePosition};
 
 use crate::claims::Claims;
 use crate::logged_requests::LoggedRequests;
-use crate::{BlockProgress, Replay};
+use crate::{BlockProgress, HistoryCopy, Replay};
 
 pub struct RecoveryState {
     pub blocks: Mutex<BlockProgress>,
@@ -26,13 +27,17 @@ pub struct RecoveryState {
     pub(crate) provisional_keys: Mutex<BTreeSet<IntentKey>>,
     /// The provisional landings that a repair has stored, under sequence numbers that the audit may have passed.
     pub(crate) repaired_keys: Mutex<Vec<IntentKey>>,
+    /// The provisional landings that the audit's last round has left undecided.
+    pub undecided_landing_count: AtomicUsize,
+    pub history: Mutex<HistoryCopy>,
     pub(crate) claims: Mutex<Claims>,
     /// Where the next transfer of each peer's state resumes.
     pub positions: Mutex<[StorePosition; MAX_EXECUTOR_COUNT]>,
 }
 
 impl RecoveryState {
-    pub fn new(replay: &Replay) -> Self {
+    /// A history of `min_history_count` outcomes or more comes from one source.
+    pub fn new(replay: &Replay, min_history_count: u64) -> Self {
         Self {
             blocks: Mutex::new(BlockProgress::new(replay.progress.coverage)),
             inherited_damage: RwLock::new(replay.progress.inherited_damage.clone()),
@@ -42,6 +47,8 @@ impl RecoveryState {
             logged_outcomes: Mutex::new(replay.outcomes.clone()),
             provisional_keys: Mutex::default(),
             repaired_keys: Mutex::default(),
+            undecided_landing_count: AtomicUsize::default(),
+            history: Mutex::new(HistoryCopy::new(min_history_count)),
             claims: Mutex::default(),
             positions: Mutex::new(replay.progress.coverage.positions),
         }

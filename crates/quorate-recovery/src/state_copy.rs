@@ -2,11 +2,14 @@
 
 use std::io;
 
-use quorate_types::{ExecutorIndex, OutcomeFilter, Slot};
-use quorate_wire::{CatchUpReply, CatchUpRequest, Selection, Store};
+use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter, Slot};
+use quorate_wire::{CatchUpReply, CatchUpRequest, Clock, Selection, Store};
 
-use crate::transfer::{Transfer, TransferCounts, TransferResult};
+use crate::transfer::{Transfer, TransferCounts, TransferEnd, TransferResult};
 use crate::{CatchUpStream, Host};
+
+const SUPPLIER_POLL_COUNT: usize = 200;
+const SUPPLIER_POLL_INTERVAL_US: u64 = 10_000;
 
 /// Returns once this store has synced every outcome that `peer` had before its reply, and the shards have appended their
 /// closes of its unfinished intents.
@@ -16,14 +19,45 @@ pub async fn copy_state(
     stream: &mut impl CatchUpStream,
     sender: CatchUpRequest,
 ) -> io::Result<(CatchUpReply, TransferCounts)> {
-    let state = host.get_recovery_state();
-    let selection = Selection::State {
-        filter: OutcomeFilter::from_slots(host.get_checkpoint().slot..=Slot::MAX),
-        verified_slot: state.blocks.lock().get_verified_block().slot,
-        position: state.positions.lock()[peer],
+    let (driver, state) = (host.get_driver(), host.get_recovery_state());
+    let was_ready = host.is_ready();
+    let TransferResult { reply, counts, .. } = loop {
+        let (complete_block, is_supplier) = {
+            let history = state.history.lock();
+            (history.get_complete_block().max(host.get_checkpoint()), history.is_supplier(peer))
+        };
+        let selection = Selection::State {
+            filter: OutcomeFilter::from_slots(complete_block.slot..=Slot::MAX),
+            verified_slot: state.blocks.lock().get_verified_block().slot,
+            position: state.positions.lock()[peer],
+            is_supplier,
+        };
+        let result = Transfer::new(host, peer, selection).run_or_offer(stream, sender).await;
+        state.history.lock().release_supplier(peer);
+        match result? {
+            TransferEnd::Complete(result) => break *result,
+            TransferEnd::History { outcome_count } => await_supplier(host, peer, outcome_count, complete_block).await,
+        }
+        if host.is_ready() != was_ready {
+            return Err(io::Error::other("the start is already complete"));
+        }
     };
-    let TransferResult { reply, counts, .. } = Transfer::new(host, peer, selection).run(stream, sender).await?;
-    host.get_driver().sync_store().await;
+    driver.sync_store().await;
     state.blocks.lock().raise_verified_block(reply.status.verified);
     Ok((reply.status, counts))
+}
+
+/// Returns once `peer` is the supplier, another has finished beyond `asked_block`, or the stream needs a request to stay open.
+async fn await_supplier(host: &impl Host, peer: ExecutorIndex, outcome_count: u64, asked_block: BlockTime) {
+    let (driver, history) = (host.get_driver(), &host.get_recovery_state().history);
+    for _ in 0..SUPPLIER_POLL_COUNT {
+        {
+            let mut history = history.lock();
+            let has_finished = history.get_progress().is_none() && history.get_complete_block() > asked_block;
+            if has_finished || history.try_assign_supplier(driver.get_monotonic_us(), peer, outcome_count) {
+                return;
+            }
+        }
+        driver.sleep(SUPPLIER_POLL_INTERVAL_US).await;
+    }
 }

@@ -13,7 +13,7 @@ use crate::log::frame::BLOCK_BYTES;
 
 const TEMPORARY_EXTENSION: &str = "tmp";
 
-/// The largest background write. A log sync waits for at most one of these per background thread.
+/// The size of a paced write. A log sync waits for at most one of these per background thread.
 pub(crate) const BACKGROUND_WRITE_BYTES: usize = 64 << 10;
 
 pub(crate) struct StorageFile {
@@ -135,16 +135,19 @@ impl StorageFile {
 
     /// Writes `bytes` in small pieces and waits for the device after each, so that the kernel never accumulates a
     /// burst of dirty pages in front of a log sync. This is not a sync.
-    pub fn write_paced_at(&self, bytes: &[u8], mut offset: u64) -> Result<()> {
+    pub fn write_paced_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        let mut pieces = (offset..).step_by(BACKGROUND_WRITE_BYTES).zip(bytes.chunks(BACKGROUND_WRITE_BYTES));
+        pieces.try_for_each(|(offset, piece)| self.write_through_at(piece, offset))
+    }
+
+    /// Writes `bytes` and waits for their writeback, which does not make them durable.
+    pub fn write_through_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
         const FLAGS: u32 =
             libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        for piece in bytes.chunks(BACKGROUND_WRITE_BYTES) {
-            self.write_at(piece, offset)?;
-            // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
-            if unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset as _, piece.len() as _, FLAGS) } != 0 {
-                return Err(std::io::Error::last_os_error()).add_context("writeback", &self.path);
-            }
-            offset += piece.len() as u64;
+        self.write_at(bytes, offset)?;
+        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset as _, bytes.len() as _, FLAGS) } != 0 {
+            return Err(std::io::Error::last_os_error()).add_context("writeback", &self.path);
         }
         Ok(())
     }

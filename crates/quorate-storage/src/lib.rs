@@ -14,7 +14,9 @@ mod store;
 pub use alarms::AlarmRecord;
 pub use directory::{DataDirectory, DirectoryState};
 pub use error::{DecodeError, StorageError};
-pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, SalvagedLog, Ticket, salvage_log};
+pub use log::{
+    DeltaCodec, Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, SalvagedLog, Ticket, salvage_log,
+};
 pub use state_file::{IDLE_BALANCES_FILE, OWN_PRICES_FILE, SKIPPED_BLOCKS_FILE, StateFile};
 pub use store::page::compute_index_hash;
 pub use store::{

@@ -52,7 +52,9 @@ impl KeyPrefix {
 
 impl fmt::Display for IntentKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(self.0))
+        let mut text = [0; 32];
+        hex::encode_to_slice(self.0, &mut text).expect("a byte has two digits");
+        formatter.write_str(str::from_utf8(&text).expect("hex digits are ASCII"))
     }
 }
 

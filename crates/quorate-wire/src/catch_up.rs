@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 
-use quorate_types::{IntentKey, Outcome, Slot};
+use quorate_types::{BlockTime, IntentKey, Outcome, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 /// Far above the largest frame: an unfinished intent grows with its requests and their charges.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 
-/// The frames through `Reply` are those of a state transfer, which `quorate-recovery` describes.
+/// The frames through `Reply`, and those of the history, are those of a state transfer, which `quorate-recovery` describes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpFrame {
     Request(Box<TransferRequest>),
@@ -59,6 +59,17 @@ pub enum CatchUpFrame {
     OwnPriceRequest,
     /// The prices of the cluster's recent transactions, each with the milliseconds since its last send.
     OwnPrices(Vec<(u64, u32)>),
+    /// Instead of all other frames of a transfer: the source has about this many selected outcomes before its checkpoint, and the
+    /// request has not made it their supplier.
+    History {
+        outcome_count: u64,
+    },
+    /// A supplier has sent every selected outcome before `block`, except for those below its watermark.
+    HistoryProgress {
+        block: BlockTime,
+        retention_watermark: Slot,
+        remaining_count: u64,
+    },
 }
 
 impl CatchUpFrame {
@@ -69,6 +80,9 @@ impl CatchUpFrame {
 
     pub fn write_to(&self, version: ClusterVersion, writer: &mut impl Write) -> io::Result<()> {
         let mut bytes = vec![0; 4];
+        if let Self::Outcomes(outcomes) | Self::Delivery { outcomes, .. } = self {
+            bytes.reserve(outcomes.len() * size_of::<Outcome>());
+        }
         encode_value(&(version, self), &mut bytes);
         let length = check_frame_length(bytes.len() - 4)? as u32;
         bytes[..4].copy_from_slice(&length.to_le_bytes());

@@ -17,8 +17,9 @@ pub struct StorePosition {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Selection {
     /// For a start or a join: the unfinished intents, the accounts of the caps, and the outcomes that match `filter`, except
-    /// for the landings through `verified_slot`. An earlier transfer has brought those before `position`.
-    State { filter: OutcomeFilter, verified_slot: Slot, position: StorePosition },
+    /// for the landings through `verified_slot`. An earlier transfer has brought those before `position`. Only a supplier sends a
+    /// long history.
+    State { filter: OutcomeFilter, verified_slot: Slot, position: StorePosition, is_supplier: bool },
     /// The landings that match `filter`. If its slots have an end, the source waits briefly until it has followed them, and
     /// sends none if its scanner's digest of them equals `digest`.
     Landings { filter: OutcomeFilter, digest: Option<u64> },

@@ -18,7 +18,7 @@ pub struct Coverage {
     pub followed: BlockTime,
     /// It has every landing through this block.
     pub verified: BlockTime,
-    /// It has every outcome before this block. Only an active synced member advances it.
+    /// It has every outcome before this block. Only an active synced member advances it by itself.
     pub checkpoint: BlockTime,
     /// It has what a start or a join needs of each peer's outcomes before these positions.
     pub positions: [StorePosition; MAX_EXECUTOR_COUNT],

@@ -44,9 +44,10 @@ pub struct View {
     pub suspect_delays_us: [u64; MAX_EXECUTOR_COUNT],
     /// Outcomes of slot-bound ids below this slot may have been dropped.
     pub retention_watermark: Slot,
-    /// The synced watermark that each peer has reported in the epoch `epoch_number`, or zero. This executor's own entry passes
-    /// a pin only once the store has all its landings.
+    /// The synced watermark that each executor has reported in the epoch `epoch_number`, or zero.
     pub member_watermarks: [Slot; MAX_EXECUTOR_COUNT],
+    /// The store has synced every landing through this slot, and may since have dropped it.
+    pub verified_slot: Slot,
     /// The upper bound of cluster time minus the monotonic clock, which ends windows. Without a bound it is the last
     /// bounded value, or the wall clock's.
     pub clock_offset_us: i64,

@@ -187,7 +187,7 @@ impl MembershipTracker {
             initial_final_block: progress.final_block,
             unlogged_damage: None,
             sync_peak: view::RecentPeak::default(),
-            watermarks: watermarks::Watermarks::default(),
+            watermarks: watermarks::Watermarks::new(progress.retention_watermark),
             next_heartbeat_us: 0,
             next_progress_us: 0,
             newest_slot: (0, 0),
@@ -473,6 +473,7 @@ impl MembershipTracker {
                 if (find_slow(0) - inactive).contains(peer) { peers[peer].vote_delay_us / 1000 * 1000 } else { 0 }
             }),
             retention_watermark: self.progress.retention_watermark,
+            verified_slot: self.progress.coverage.verified.slot,
             member_watermarks: self.list_member_watermarks(),
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),

@@ -5,11 +5,16 @@ use quorate_types::{MAX_EXECUTOR_COUNT, Slot};
 
 use super::MembershipTracker;
 
-#[derive(Default)]
 pub(super) struct Watermarks {
     /// The watermark of the last periodic log record, and that of the one before it, which is synced.
     appended_slot: Slot,
     pub synced_slot: Slot,
+}
+
+impl Watermarks {
+    pub fn new(synced_slot: Slot) -> Self {
+        Self { appended_slot: synced_slot, synced_slot }
+    }
 }
 
 impl MembershipTracker {
@@ -31,8 +36,7 @@ impl MembershipTracker {
         for peer in self.find_current_peers().iter() {
             slots[peer] = self.peers[peer].heartbeat.get_extension().retention_watermark;
         }
-        let landed_slot = self.progress.coverage.verified.slot.saturating_sub(self.cluster.settings.lifetime_slots);
-        slots[self.cluster.get_own_index()] = self.watermarks.synced_slot.min(landed_slot);
+        slots[self.cluster.get_own_index()] = self.watermarks.synced_slot;
         slots
     }
 }

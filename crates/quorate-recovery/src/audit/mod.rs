@@ -8,6 +8,7 @@ mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::Ordering;
 
 use quorate_types::{ExecutorIndex, IntentKey, Outcome, OutcomeFilter};
 use quorate_wire::{Clock, Selection, Store, StoreRepair};
@@ -55,6 +56,7 @@ pub async fn run_audits<S: CatchUpStream>(
         if host.is_ready() {
             auditor.queue_new_landings().await;
             auditor.run_round(&raise_alarm).await;
+            host.get_recovery_state().undecided_landing_count.store(auditor.queue.len(), Ordering::Relaxed);
         }
     }
 }

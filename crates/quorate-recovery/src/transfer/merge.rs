@@ -15,8 +15,9 @@ const POLL_INTERVAL_US: u64 = 10_000;
 /// provisional landing. Returns how many were added. After an error, some may be missing.
 pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replicas: Vec<Outcome>) -> io::Result<usize> {
     let (driver, state) = (host.get_driver(), host.get_recovery_state());
-    replicas.iter_mut().for_each(|replica| state.logged_requests.lock().complete_outcome(replica));
-    let damaged = Vec::from_iter(replicas.extract_if(.., |replica| {
+    state.logged_requests.lock().complete_outcomes(&mut replicas);
+    let has_damage = state.count_inherited_hashes() > 0 || !driver.list_damaged_hashes(1).is_empty();
+    let damaged = Vec::from_iter(replicas.extract_if(..if has_damage { replicas.len() } else { 0 }, |replica| {
         driver.is_quarantined(replica.key) || state.has_inherited_hash(|| H::Driver::hash_key(replica.key))
     }));
     if !damaged.is_empty() {
@@ -24,9 +25,8 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
     }
     let unknown_keys = driver.list_unknown_keys(replicas.iter().map(|replica| replica.key).collect()).await;
     let mut unknown_keys = unknown_keys.into_iter().peekable();
-    let (unknown, known): (Vec<_>, Vec<_>) =
-        replicas.into_iter().partition(|replica| unknown_keys.next_if_eq(&replica.key).is_some());
-    let added_count = add_outcomes(host, sender, unknown).await?;
+    let known = Vec::from_iter(replicas.extract_if(.., |replica| unknown_keys.next_if_eq(&replica.key).is_none()));
+    let added_count = add_outcomes(host, sender, replicas).await?;
     complete_outcomes(host, known).await.map(|()| added_count)
 }
 

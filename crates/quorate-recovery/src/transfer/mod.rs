@@ -9,7 +9,8 @@
 //!                               ◀───────   Outcomes, Unfinished, Spending, Reply
 //! ```
 //!
-//! A few outcomes, and the newest, are sent without an offer. The requester passes all of them to [`merge_outcomes`]. Each
+//! A few outcomes, the newest, and a supplier's [history](crate::HistoryCopy) are sent without an offer.
+//! The requester passes all of them to [`merge_outcomes`]. Each
 //! caller applies its own quorum rule to the replies.
 
 mod merge;
@@ -20,7 +21,7 @@ use std::io;
 
 pub use merge::merge_outcomes;
 pub use requester::TransferCounts;
-pub(crate) use requester::{Transfer, TransferResult};
+pub(crate) use requester::{Transfer, TransferEnd, TransferResult};
 pub(crate) use source::search_past_damage;
 pub use source::serve_transfers;
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use quorate_types::{ExecutorIndex, IntentKey, Outcome};
+use quorate_types::{BlockTime, ExecutorIndex, IntentKey, Outcome, Slot};
 use quorate_wire::{
     CatchUpFrame, CatchUpRequest, Clock, Phase, Selection, Store, StorePosition, TransferReply, TransferRequest,
 };
@@ -30,6 +30,14 @@ pub(crate) struct TransferResult {
     pub replicas: Vec<Outcome>,
     /// Where the next transfer of the same selection resumes.
     pub position: StorePosition,
+}
+
+pub(crate) enum TransferEnd {
+    Complete(Box<TransferResult>),
+    /// See [`CatchUpFrame::History`].
+    History {
+        outcome_count: u64,
+    },
 }
 
 enum PageState {
@@ -72,7 +80,19 @@ impl<'a, H: Host> Transfer<'a, H> {
     }
 
     /// Returns once this store has every selected outcome that the peer had before its reply.
-    pub async fn run(mut self, stream: &mut impl CatchUpStream, sender: CatchUpRequest) -> io::Result<TransferResult> {
+    pub async fn run(self, stream: &mut impl CatchUpStream, sender: CatchUpRequest) -> io::Result<TransferResult> {
+        match self.run_or_offer(stream, sender).await? {
+            TransferEnd::Complete(result) => Ok(*result),
+            TransferEnd::History { .. } => Err(create_frame_error()),
+        }
+    }
+
+    /// Does the same for a [`Selection::State`], unless the peer only offers its history.
+    pub async fn run_or_offer(
+        mut self,
+        stream: &mut impl CatchUpStream,
+        sender: CatchUpRequest,
+    ) -> io::Result<TransferEnd> {
         // A watermark that comes from one peer's retention must not discard what the other sources have kept.
         let (selection, retention_watermark) = (self.selection.clone(), self.host.get_own_retention_watermark());
         let request = TransferRequest { sender, selection, retention_watermark };
@@ -84,7 +104,7 @@ impl<'a, H: Host> Transfer<'a, H> {
         result
     }
 
-    async fn receive_frames(&mut self, stream: &mut impl CatchUpStream) -> io::Result<TransferResult> {
+    async fn receive_frames(&mut self, stream: &mut impl CatchUpStream) -> io::Result<TransferEnd> {
         let (mut replicas, mut spending) = (Vec::new(), None);
         loop {
             match stream.receive_frame().await? {
@@ -114,17 +134,29 @@ impl<'a, H: Host> Transfer<'a, H> {
                         let state = spending.ok_or_else(create_frame_error)?;
                         self.host.import_spending_state(self.peer, reply.status.phase == Phase::Active, state);
                     }
-                    return Ok(TransferResult {
-                        reply: *reply,
-                        counts: self.counts,
-                        replicas,
-                        position: self.position,
-                    });
+                    let result =
+                        TransferResult { reply: *reply, counts: self.counts, replicas, position: self.position };
+                    return Ok(TransferEnd::Complete(Box::new(result)));
+                }
+                CatchUpFrame::History { outcome_count } => return Ok(TransferEnd::History { outcome_count }),
+                CatchUpFrame::HistoryProgress { block, retention_watermark, remaining_count } => {
+                    self.record_history_progress(block, retention_watermark, remaining_count).await?;
                 }
                 _ => return Err(create_frame_error()),
             }
             self.send_demands(stream).await?;
         }
+    }
+
+    async fn record_history_progress(&self, block: BlockTime, watermark: Slot, remaining_count: u64) -> io::Result<()> {
+        // The watermark must cover what the supplier has dropped before the checkpoint passes that.
+        if watermark > self.host.get_view().retention_watermark {
+            self.host.store_retention_watermark(watermark).await;
+        }
+        let mut history = self.host.get_recovery_state().history.lock();
+        let is_replaced = remaining_count > 0 && !history.is_supplier(self.peer);
+        history.record_progress(self.host.get_driver().get_monotonic_us(), self.peer, block, remaining_count);
+        if is_replaced { Err(io::Error::other("another peer has taken over the history")) } else { Ok(()) }
     }
 
     /// Returns a guard that delays the activation if this transfer is for a start, or an error if that is complete.

@@ -28,16 +28,28 @@ pub async fn serve_transfers(host: &impl Host, stream: &mut impl CatchUpStream) 
     let mut frame = stream.receive_frame().await?;
     loop {
         let CatchUpFrame::Request(request) = frame else { return Err(create_frame_error()) };
-        let reply = match &request.selection {
-            Selection::State { .. } => send_state(host, stream, &request).await?,
-            Selection::Landings { .. } => send_landings(host, stream, &request).await?,
-            Selection::Refusals { .. } => send_refusals(host, stream, &request).await?,
-            Selection::Hashes(hashes) => send_replicas(host, stream, hashes).await?,
+        let last_frame = match find_history_count(host, &request.selection) {
+            Some(outcome_count) => CatchUpFrame::History { outcome_count },
+            None => CatchUpFrame::Reply(Box::new(match &request.selection {
+                Selection::State { .. } => send_state(host, stream, &request).await?,
+                Selection::Landings { .. } => send_landings(host, stream, &request).await?,
+                Selection::Refusals { .. } => send_refusals(host, stream, &request).await?,
+                Selection::Hashes(hashes) => send_replicas(host, stream, hashes).await?,
+            })),
         };
-        stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await?;
+        stream.send_frame(last_frame).await?;
         let Ok(next_frame) = stream.receive_frame().await else { return Ok(()) };
         frame = next_frame;
     }
+}
+
+/// Returns the number of the selected outcomes before the checkpoint, if only a supplier should send that many.
+fn find_history_count(host: &impl Host, selection: &Selection) -> Option<u64> {
+    let Selection::State { filter, is_supplier: false, .. } = selection else { return None };
+    let slots = *filter.slots.start()..=host.get_checkpoint().slot.checked_sub(1)?;
+    let count =
+        if slots.is_empty() { 0 } else { host.get_driver().count_candidates(0, &OutcomeFilter::from_slots(slots)) };
+    (count >= host.get_recovery_state().history.lock().min_outcome_count).then_some(count)
 }
 
 fn create_source_error() -> io::Error {
@@ -69,6 +81,7 @@ async fn send_state<H: Host>(
     // The long part goes first, so that the state below is recent when it arrives.
     let mut pages = PageSender::new(host, stream, request, incarnation);
     pages.offer_outcomes().await?;
+    pages.send_history_progress(pages.position.outcome_count, 0).await?;
     let mut reply = create_reply(host).await;
     if reply.status.phase == Phase::Starting {
         return Err(create_source_error());
@@ -203,6 +216,10 @@ struct PageSender<'a, H, S> {
     /// The next page starts here.
     position: StorePosition,
     page_count: u64,
+    /// The requester has demanded a whole page of a supplier, and so probably lacks the later ones too.
+    skips_offers: bool,
+    /// The checkpoint, read before the last end of the store.
+    checkpoint: BlockTime,
 }
 
 impl<'a, H: Host, S: CatchUpStream> PageSender<'a, H, S> {
@@ -216,7 +233,7 @@ impl<'a, H: Host, S: CatchUpStream> PageSender<'a, H, S> {
             }
             _ => StorePosition { incarnation, outcome_count: 0 },
         };
-        Self { host, stream, request, position, page_count: 0 }
+        Self { host, stream, request, position, page_count: 0, skips_offers: false, checkpoint: BlockTime::default() }
     }
 
     fn get_end_sequence(&self) -> u64 {
@@ -248,15 +265,17 @@ impl<'a, H: Host, S: CatchUpStream> PageSender<'a, H, S> {
 
     /// Offers the pages until one has reached the end of the store, and delivers what is demanded.
     async fn offer_outcomes(&mut self) -> io::Result<()> {
-        let (mut offers, mut has_reached_end) = (BTreeMap::new(), false);
+        let (mut offers, mut has_reached_end) = (BTreeMap::<u64, (Range<u64>, Vec<IntentKey>)>::new(), false);
         loop {
-            while !has_reached_end && offers.len() < MAX_OFFER_COUNT {
+            while !has_reached_end && offers.len() < if self.skips_offers { 1 } else { MAX_OFFER_COUNT } {
+                self.checkpoint = self.host.get_checkpoint();
                 let (start_sequence, end_sequence) = (self.position.outcome_count, self.get_end_sequence());
                 let outcomes;
                 (outcomes, self.position.outcome_count) = self.read_page(start_sequence..end_sequence).await?;
                 has_reached_end = self.position.outcome_count >= end_sequence;
-                if outcomes.len() <= MAX_UNOFFERED_COUNT {
+                if outcomes.len() <= MAX_UNOFFERED_COUNT || self.skips_offers {
                     self.send_outcomes(outcomes).await?;
+                    self.report_progress(offers.first_key_value().map(|(_, (sequences, _))| sequences)).await?;
                 } else {
                     let keys = Vec::from_iter(outcomes.iter().map(|outcome| outcome.key));
                     let number = self.send_offer(keys.clone()).await?;
@@ -273,10 +292,41 @@ impl<'a, H: Host, S: CatchUpStream> PageSender<'a, H, S> {
             if !mask.is_empty() {
                 let is_demanded =
                     |&(index, _): &(usize, _)| mask.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1);
-                let keys = keys.into_iter().enumerate().filter(is_demanded).map(|(_, key)| key);
-                self.deliver_outcomes(number, sequences, keys.collect()).await?;
+                let offered_count = keys.len();
+                let keys =
+                    hashbrown::HashSet::from_iter(keys.into_iter().enumerate().filter(is_demanded).map(|(_, key)| key));
+                self.skips_offers |= self.is_supplier() && keys.len() == offered_count;
+                self.deliver_outcomes(number, sequences, keys).await?;
             }
+            self.report_progress(offers.first_key_value().map(|(_, (sequences, _))| sequences)).await?;
         }
+    }
+
+    fn is_supplier(&self) -> bool {
+        matches!(self.request.selection, Selection::State { is_supplier: true, .. })
+    }
+
+    /// Tells a supplier's requester before which block it has every outcome. The pages from `open_offer` on are not sent yet.
+    async fn report_progress(&mut self, open_offer: Option<&Range<u64>>) -> io::Result<()> {
+        let sequence = open_offer.map_or(self.position.outcome_count, |sequences| sequences.start);
+        let remaining_count = self.get_end_sequence().saturating_sub(sequence).max(1);
+        self.send_history_progress(sequence, remaining_count).await
+    }
+
+    /// The store has every outcome before the checkpoint, so those that precede all from `sequence` on are sent.
+    async fn send_history_progress(&mut self, sequence: u64, remaining_count: u64) -> io::Result<()> {
+        if !self.is_supplier() {
+            return Ok(());
+        }
+        let block = match remaining_count {
+            0 => self.checkpoint,
+            _ => {
+                let BlockTime { slot, time_ms } = self.host.get_driver().find_earliest_block(sequence);
+                BlockTime { slot: slot.min(self.checkpoint.slot), time_ms: time_ms.min(self.checkpoint.time_ms) }
+            }
+        };
+        let retention_watermark = self.host.get_view().retention_watermark;
+        self.stream.send_frame(CatchUpFrame::HistoryProgress { block, retention_watermark, remaining_count }).await
     }
 
     /// The page is read again, because most offers get no demand. The retention may have dropped some outcomes meanwhile.

@@ -5,6 +5,7 @@
 //! [`LogListener`]. A second thread prepares and recycles segments. After a crash the log holds a prefix of the
 //! records, which includes all that were reported as synced.
 
+mod delta;
 pub(crate) mod frame;
 mod replay;
 mod salvage;
@@ -18,6 +19,7 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+pub use delta::DeltaCodec;
 pub use frame::{MAX_RECORD_BYTES, RecordBatch};
 use parking_lot::Mutex;
 pub use salvage::{SalvagedLog, salvage_log};

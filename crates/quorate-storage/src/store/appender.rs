@@ -12,9 +12,12 @@ use super::segment::{Layout, encode_segment_header};
 use super::table::MemoryTable;
 use crate::control::ControlFile;
 use crate::error::{IoContext, Result};
-use crate::file::{self, BACKGROUND_WRITE_BYTES, StorageFile};
+use crate::file::{self, StorageFile};
 
 pub(super) const CONTROL_FILE_NAME: &str = "control";
+/// The writer takes what has arrived since its last poll, up to 1 MiB of records. Each write costs a request to the disk, so
+/// larger ones keep that cost constant as the rate rises.
+const MAX_PIECE_COUNT: u64 = 8192;
 const CONTROL_MAGIC: [u8; 4] = *b"QROS";
 
 pub(crate) fn format_directory(path: &Path) -> Result<()> {
@@ -115,8 +118,7 @@ impl Appender {
             let (segment_number, first_index) = self.layout.split_sequence(self.written_count);
             let table = &tables[(segment_number - tables[0].segment_number) as usize];
             let segment_end = (segment_number + 1) * self.layout.segment_capacity;
-            let piece_count = (BACKGROUND_WRITE_BYTES / RECORD_BYTES) as u64;
-            let piece_end = end_count.min(segment_end).min(self.written_count + piece_count);
+            let piece_end = end_count.min(segment_end).min(self.written_count + MAX_PIECE_COUNT);
             let indexes = first_index..first_index + (piece_end - self.written_count) as usize;
             table.encode_records(indexes.clone(), self.written_count, &mut self.encoder);
             self.unsynced_keys.extend(indexes.map(|index| table.get_key(index)));
@@ -125,8 +127,8 @@ impl Appender {
                 None => self.file.insert(self.create_segment(segment_number)?),
             };
             // In this order, a killed process leaves no record without its request data.
-            file.write_paced_at(&self.encoder.request_data, self.encoder.data_offset)?;
-            file.write_paced_at(&self.encoder.records, Layout::get_record_offset(first_index))?;
+            file.write_through_at(&self.encoder.request_data, self.encoder.data_offset)?;
+            file.write_through_at(&self.encoder.records, Layout::get_record_offset(first_index))?;
             self.encoder.clear_written_data();
             self.written_count = piece_end;
             if piece_end == segment_end {

@@ -26,8 +26,9 @@ use crate::file::spawn_thread;
 /// The threads poll, so that an insert never makes a wake-up system call.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
-/// A run is merged with all younger ones once it is at most this many times their size.
-const MERGE_SIZE_RATIO: u64 = 3;
+/// A run is merged with all younger ones once they have its size. Up to 100 million outcomes, an entry is then written 5.3
+/// times, and a probe reads 4.2 filters. A run below this size costs little to write, and is merged at a third of that.
+const SMALL_RUN_COUNT: u64 = 1 << 17;
 /// Merges of disjoint runs overlap, so that a long one does not let small runs accumulate.
 const MAX_MERGE_COUNT: usize = 6;
 const MAX_MERGE_INPUT_COUNT: usize = 32;
@@ -246,9 +247,10 @@ impl Merges {
                 let (Range { start, end }, entry_count) = (header.segments.clone(), header.entry_count);
                 let merged_end = idle_headers[index..].iter().take(MAX_MERGE_INPUT_COUNT).next_back()?.segments.end;
                 let retained_count = count_outcomes(start..end);
+                let size_ratio = if retained_count < SMALL_RUN_COUNT { 3 } else { 1 };
                 if merged_end > end
                     && merged_end - start <= max_segment_count
-                    && retained_count <= MERGE_SIZE_RATIO * count_outcomes(end..merged_end)
+                    && retained_count <= size_ratio * count_outcomes(end..merged_end)
                 {
                     return Some(start..merged_end);
                 }

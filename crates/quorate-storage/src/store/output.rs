@@ -7,7 +7,7 @@ use crate::error::{IoContext, Result};
 use crate::file::{BACKGROUND_WRITE_BYTES, StorageFile};
 
 /// A limited writer makes one write per interval (16 MB/s), or per this many new outcomes if that is faster
-/// (400 bytes per outcome, four times what merges need on average).
+/// (400 bytes per outcome, seven times what merges need on average).
 const WRITE_INTERVAL: Duration = Duration::from_millis(4);
 const OUTCOMES_PER_WRITE: u64 = 160;
 

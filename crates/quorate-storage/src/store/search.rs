@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use quorate_types::OutcomeFilter;
+use quorate_types::{BlockTime, OutcomeFilter, Slot};
 
+use super::bounds::Bounds;
 use super::{OutcomeStore, ScanPage};
 use crate::error::Result;
 
@@ -43,6 +44,40 @@ impl OutcomeStore {
             read_count += count;
         }
         Ok(page)
+    }
+
+    /// Returns an upper bound for the number of outcomes from `sequence` on that match `filter`, without I/O.
+    pub fn count_candidates(&self, mut sequence: u64, filter: &OutcomeFilter) -> u64 {
+        let (end_sequence, mut count) = (self.get_count(), 0);
+        while sequence < end_sequence {
+            let segment_end = (sequence + 1).next_multiple_of(self.shared.layout.segment_capacity).min(end_sequence);
+            count += (segment_end - sequence).saturating_sub(self.count_skippable_outcomes(sequence, filter));
+            sequence = segment_end;
+        }
+        count
+    }
+
+    /// Returns lower bounds for the slots and the times of the outcomes from `sequence` on, without I/O.
+    pub fn find_earliest_block(&self, sequence: u64) -> BlockTime {
+        let bounds = self.iterate_bounds(sequence).fold(Bounds::default(), Bounds::merge);
+        BlockTime { slot: bounds.first_slot, time_ms: bounds.first_ms }
+    }
+
+    /// Returns the earliest block from `slot` on that is the last of a segment, without I/O.
+    pub fn find_later_block(&self, slot: Slot) -> Option<BlockTime> {
+        let last_blocks =
+            self.iterate_bounds(0).map(|bounds| BlockTime { slot: bounds.last_slot, time_ms: bounds.last_ms });
+        last_blocks.filter(|block| block.slot >= slot && (1..u64::MAX).contains(&block.time_ms)).min()
+    }
+
+    /// Returns the bounds of each segment from that of `sequence` on.
+    fn iterate_bounds(&self, sequence: u64) -> impl Iterator<Item = Bounds> {
+        let (shared, layout) = (&self.shared, &self.shared.layout);
+        let find_bounds = |number| match shared.find_table(number) {
+            Some(table) => table.compute_bounds(),
+            None => shared.manifest.find_entry(number).map_or(Bounds::UNKNOWN, |entry| entry.bounds),
+        };
+        (layout.split_sequence(sequence).0..self.get_count().div_ceil(layout.segment_capacity)).map(find_bounds)
     }
 
     /// Returns the latest time in the newest segment from which the retention has dropped outcomes. It reads the disk.

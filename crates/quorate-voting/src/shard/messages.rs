@@ -1,6 +1,6 @@
 //! Passes the peers' messages to their intents.
 
-use quorate_types::{ExecutorIndex, KeyPrefix};
+use quorate_types::{ExecutorIndex, KeyPrefix, Outcome};
 use quorate_wire::{IntentTerms, KeyHead, Message};
 use smallvec::{SmallVec, smallvec};
 
@@ -91,6 +91,14 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         });
     }
 
+    /// A peer that knows an old landing only from its block cannot tell that the id is slot-bound. A voter that stored it again
+    /// would deny its own vote, which raises an alarm.
+    fn may_have_dropped(&self, outcome: &Outcome, is_ingress: bool) -> bool {
+        let watermark = self.shared.coverage.retention_watermark;
+        let was_stored = is_ingress || outcome.slot <= self.shared.view.verified_slot;
+        !outcome.is_retained(watermark) || outcome.is_provisional && outcome.slot < watermark && was_stored
+    }
+
     fn handle_full_message(&mut self, sender: ExecutorIndex, message: Message, batch_index: Option<IntentIndex>) {
         let prefix = message.get_prefix();
         match message {
@@ -155,13 +163,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             }
             // An outcome that the store has dropped would appear in its stream a second time.
             // The watermark may come from a peer, and this store then still has the outcome and acknowledges it.
-            // An ingress that knows an old landing only from its block cannot tell that the id is slot-bound.
-            Message::Outcome { outcome, is_synced, is_ingress }
-                if !outcome.is_retained(self.shared.coverage.retention_watermark)
-                    || is_ingress
-                        && outcome.is_provisional
-                        && outcome.slot < self.shared.coverage.retention_watermark =>
-            {
+            Message::Outcome { outcome, is_synced, is_ingress } if self.may_have_dropped(&outcome, is_ingress) => {
                 if is_ingress {
                     self.load_intent(outcome.key);
                 }

@@ -16,19 +16,19 @@ impl Voting {
     /// Returns whether the intent, which is bound to `bound_slot`, may leave memory without an outcome.
     pub fn poll_retention_end(&mut self, context: &mut Context, bound_slot: Slot) -> bool {
         let (view, own_index) = (&context.shared.view, context.shared.cluster.get_own_index());
-        // This store then has every landing of the pin.
-        let has_own_passed = view.member_watermarks[own_index] > bound_slot;
+        let has_all_landings = view.verified_slot >= bound_slot + context.shared.cluster.settings.lifetime_slots;
         // No later view accepts a value once every member has passed the pin.
         let awaited = view.members.filter(|member| view.member_watermarks[member] <= bound_slot);
         let have_members_passed = awaited.is_empty() && view.synced_members.contains(own_index);
-        let has_ended = match self.records.get_refusal_state().map(|state| state.accepted.as_ref()) {
-            None => has_own_passed,
+        let is_refusal_settled = match self.records.get_refusal_state().map(|state| state.accepted.as_ref()) {
+            None => true,
             Some(None) => have_members_passed,
             Some(Some(proposal)) => {
                 let slot = proposal.value.block.slot;
                 self.poll_accepted_value(context, slot, have_members_passed) && have_members_passed
             }
         };
+        let has_ended = has_all_landings && is_refusal_settled;
         if !has_ended {
             if self.records.is_closed() {
                 self.termination.await_members(context, awaited & context.shared.cluster.peers);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorate_types::{IntentKey, Outcome, OutcomeFilter, Slot};
+use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, Slot};
 
 use crate::Landing;
 
@@ -66,6 +66,12 @@ pub trait Store {
         limit: usize,
         filter: &OutcomeFilter,
     ) -> impl Future<Output = Result<(Vec<Outcome>, u64), Damaged>>;
+
+    /// Returns about how many outcomes from `sequence` on match `filter`, without I/O.
+    fn count_candidates(&self, sequence: u64, filter: &OutcomeFilter) -> u64;
+
+    /// Returns lower bounds for the slots and the times of the outcomes from `sequence` on, without I/O.
+    fn find_earliest_block(&self, sequence: u64) -> BlockTime;
 
     /// Durably [merges](Outcome::merge) each of `replicas` into the stored outcome of its key. Returns false if it cannot yet.
     fn complete_outcomes(&self, replicas: &[Outcome]) -> impl Future<Output = bool>;

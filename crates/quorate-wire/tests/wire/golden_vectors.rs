@@ -287,7 +287,12 @@ fn encodings_match_the_golden_vectors() {
     codec.decode_header(1, &mut &full_header[..]).unwrap();
     let request = TransferRequest {
         sender: CatchUpRequest { incarnations: INCARNATIONS, epochs: EPOCHS },
-        selection: Selection::State { filter: OutcomeFilter::default(), verified_slot: 7, position: STORE_POSITION },
+        selection: Selection::State {
+            filter: OutcomeFilter::default(),
+            verified_slot: 7,
+            position: STORE_POSITION,
+            is_supplier: true,
+        },
         retention_watermark: 3,
     };
     let status = CatchUpReply {

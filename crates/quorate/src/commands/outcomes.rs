@@ -110,7 +110,9 @@ pub async fn run(Arguments { client, period, ids, format }: Arguments) -> anyhow
         Some(intent_ids) => source.read_ids(&intent_ids, &mut |row| writer.write_outcome(row)).await,
         None => source.read_period(&mut |row| writer.write_outcome(row)).await.map(|()| Vec::new()),
     };
-    let unused_ids = match result.and_then(|unused_ids| Ok(writer.flush().map(|()| unused_ids)?)) {
+    // The rows before an error are true.
+    let flushed = writer.flush();
+    let unused_ids = match result.and_then(|unused_ids| Ok(flushed.map(|()| unused_ids)?)) {
         // The reader, such as `head`, has closed the pipe.
         Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             source.gaps.push("its reader has closed the pipe".to_owned());

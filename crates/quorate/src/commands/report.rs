@@ -22,7 +22,7 @@ pub async fn run(Arguments { client, period, by }: Arguments) -> anyhow::Result<
     let (mut source, mut summary) = (period.select_source(&client).await?, OutcomeSummary::new(by));
     source
         .read_period(&mut |row| {
-            summary.add_row(row);
+            summary.add_row(&row);
             Ok(())
         })
         .await?;

@@ -1,6 +1,8 @@
 //! Outcomes as JSON lines or CSV.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
+use std::thread::JoinHandle;
 
 use jiff::Timestamp;
 use quorate_api::proto::StoredOutcome;
@@ -33,9 +35,17 @@ pub enum ExportFormat {
     Csv,
 }
 
-pub enum OutcomeWriter<W: Write> {
-    Json(W),
-    Csv(Box<csv::Writer<W>>),
+/// The rows that one thread formats.
+const BATCH_ROW_COUNT: usize = 4096;
+/// Formatting takes longer than receiving, so this many batches are formatted at once.
+const MAX_PENDING_BATCH_COUNT: usize = 4;
+
+/// Formats the rows on other threads, and writes them in their order.
+pub struct OutcomeWriter<W: Write> {
+    output: W,
+    format: ExportFormat,
+    rows: Vec<StoredOutcome>,
+    pending_batches: VecDeque<JoinHandle<io::Result<Vec<u8>>>>,
 }
 
 /// Puts an apostrophe before text that a spreadsheet would read as a formula, a number, a date or a truth value. Text
@@ -71,43 +81,70 @@ fn format_row(outcome: &StoredOutcome) -> [String; CSV_COLUMNS.len()] {
     ]
 }
 
-/// Keeps the kind of an I/O error, which the library's conversion loses.
-fn convert_csv_error(error: csv::Error) -> io::Error {
-    match error.kind() {
-        csv::ErrorKind::Io(cause) => io::Error::new(cause.kind(), error),
-        _ => error.into(),
+fn format_batch(rows: Vec<StoredOutcome>, format: ExportFormat) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(rows.len() * 512);
+    match format {
+        ExportFormat::Json => {
+            for row in rows {
+                serde_json::to_writer(&mut bytes, &row)?;
+                bytes.push(b'\n');
+            }
+        }
+        ExportFormat::Csv => {
+            let mut writer = csv::Writer::from_writer(&mut bytes);
+            rows.into_iter().try_for_each(|row| writer.write_record(format_row(&row)))?;
+            writer.flush()?;
+        }
     }
+    Ok(bytes)
 }
 
 impl<W: Write> OutcomeWriter<W> {
-    pub fn new(output: W, format: ExportFormat) -> io::Result<Self> {
-        let ExportFormat::Csv = format else { return Ok(Self::Json(output)) };
-        let mut writer = csv::Writer::from_writer(output);
-        writer.write_record(CSV_COLUMNS)?;
-        Ok(Self::Csv(Box::new(writer)))
+    pub fn new(mut output: W, format: ExportFormat) -> io::Result<Self> {
+        if let ExportFormat::Csv = format {
+            writeln!(output, "{}", CSV_COLUMNS.join(","))?;
+        }
+        Ok(Self { output, format, rows: Vec::new(), pending_batches: VecDeque::new() })
     }
 
-    pub fn write_outcome(&mut self, outcome: &StoredOutcome) -> io::Result<()> {
-        match self {
-            Self::Json(output) => {
-                serde_json::to_writer(&mut *output, outcome)?;
-                output.write_all(b"\n")
-            }
-            Self::Csv(writer) => writer.write_record(format_row(outcome)).map_err(convert_csv_error),
-        }
+    pub fn write_outcome(&mut self, outcome: StoredOutcome) -> io::Result<()> {
+        self.rows.push(outcome);
+        if self.rows.len() < BATCH_ROW_COUNT { Ok(()) } else { self.start_batch(MAX_PENDING_BATCH_COUNT) }
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        match self {
-            Self::Json(output) => output.flush(),
-            Self::Csv(writer) => writer.flush(),
+        self.start_batch(0)?;
+        self.output.flush()
+    }
+
+    /// Starts to format the collected rows, and writes the oldest batches until `pending_count` are left.
+    fn start_batch(&mut self, pending_count: usize) -> io::Result<()> {
+        let (rows, format) = (std::mem::replace(&mut self.rows, Vec::with_capacity(BATCH_ROW_COUNT)), self.format);
+        self.pending_batches.push_back(std::thread::Builder::new().spawn(move || format_batch(rows, format))?);
+        while self.pending_batches.len() > pending_count
+            && let Some(thread) = self.pending_batches.pop_front()
+        {
+            self.output.write_all(&thread.join().expect("formatting does not panic")?)?;
         }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rows_of_many_batches_keep_their_order() {
+        let (mut bytes, row_count) = (Vec::new(), (MAX_PENDING_BATCH_COUNT + 2) * BATCH_ROW_COUNT + 1);
+        let mut writer = OutcomeWriter::new(&mut bytes, ExportFormat::Json).unwrap();
+        for slot in 0..row_count as u64 {
+            writer.write_outcome(StoredOutcome { slot: Some(slot), ..StoredOutcome::default() }).unwrap();
+        }
+        writer.flush().unwrap();
+        let rows = serde_json::Deserializer::from_slice(&bytes).into_iter::<serde_json::Value>();
+        assert!(rows.map(|row| row.unwrap()["slot"].as_u64().unwrap()).eq(0..row_count as u64));
+    }
 
     #[test]
     fn ids_stay_text_in_csv() {
@@ -123,7 +160,8 @@ mod tests {
         for (intent_id, expected) in cases {
             let mut bytes = Vec::new();
             let outcome = StoredOutcome { intent_id: Some(intent_id.into()), ..StoredOutcome::default() };
-            OutcomeWriter::new(&mut bytes, ExportFormat::Csv).unwrap().write_outcome(&outcome).unwrap();
+            let mut writer = OutcomeWriter::new(&mut bytes, ExportFormat::Csv).unwrap();
+            writer.write_outcome(outcome).and_then(|()| writer.flush()).unwrap();
             let rows: Vec<_> = csv::Reader::from_reader(&bytes[..]).records().map(Result::unwrap).collect();
             assert_eq!(rows.iter().map(|row| &row[3]).collect::<Vec<_>>(), [expected]);
         }

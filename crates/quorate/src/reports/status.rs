@@ -187,6 +187,9 @@ fn list_caps(status: &ExecutorStatus) -> Vec<String> {
 fn list_notes(status: &ExecutorStatus) -> Vec<String> {
     let mut notes = Vec::from_iter(status.last_alarm.iter().map(|alarm| format!("ALARM: {alarm}")));
     notes.extend(status.recovery_wait.iter().map(|wait| format!("recovering: {wait}")));
+    if status.provisional_landing_count > 0 {
+        notes.push(format!("{} landings await their requests from a peer", status.provisional_landing_count));
+    }
     let reload_error = status.configuration.as_ref().and_then(|configuration| configuration.reload_error.as_ref());
     notes.extend(reload_error.map(|error| format!("not reloaded: {}", error.replace(char::is_control, " "))));
     if let Some(ledger) = &status.ledger {

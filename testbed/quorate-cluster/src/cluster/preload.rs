@@ -21,8 +21,9 @@ pub fn preload_intents(configs: &[ExecutorConfig], intent_count: u64) -> Result<
 /// Logs what executors know after they have finished the intents together. Otherwise the first recovery would copy
 /// every outcome from each peer.
 fn record_shared_history(directory: &DataDirectory, outcome_count: u64) -> Result<()> {
+    let block = BlockTime { slot: create_preloaded_outcome(0).slot, time_ms: 0 };
     let progress = PersistentState {
-        coverage: Coverage::from_block(BlockTime { slot: create_preloaded_outcome(0).slot, time_ms: 0 }),
+        coverage: Coverage { checkpoint: BlockTime { slot: block.slot + 1, ..block }, ..Coverage::from_block(block) },
         outcome_count,
         ..PersistentState::from_init()
     };

@@ -193,6 +193,15 @@ impl Store {
         Ok((outcomes, page.end.max(start) as u64))
     }
 
+    pub fn count_candidates(&self, sequence: u64, filter: &OutcomeFilter) -> u64 {
+        self.outcomes.iter().skip(sequence as usize).filter(|outcome| filter.matches_outcome(outcome)).count() as u64
+    }
+
+    pub fn find_earliest_block(&self, sequence: u64) -> quorate_types::BlockTime {
+        let blocks = self.outcomes.iter().skip(sequence as usize).map(Outcome::get_block_time);
+        blocks.min().unwrap_or(quorate_types::BlockTime { slot: Slot::MAX, time_ms: u64::MAX })
+    }
+
     /// Returns the intact outcomes with `sequences` that the retention has kept.
     pub fn read_outcomes(&self, sequences: Range<usize>) -> Vec<Outcome> {
         let is_kept = |&index: &usize| self.indexes.get(&self.outcomes[index].key) == Some(&index);

@@ -1,0 +1,104 @@
+//! Chooses the one source that supplies a long history.
+//!
+//! A source has every outcome before its checkpoint. So one *supplier* sends those, while the other sources wait, and are then
+//! asked only for the later ones. The copy raises this executor's own checkpoint as it goes, so that it resumes there after a
+//! restart, and with another supplier.
+
+use quorate_types::{BlockTime, ExecutorIndex};
+
+/// Another source takes over if the supplier has not made the required progress for this long. Each takeover doubles the
+/// timeout, because a narrow link or a slow disk at the requester makes every supplier look slow.
+const SUPPLIER_TIMEOUT_US: u64 = 1_000_000;
+const MAX_DOUBLING_COUNT: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryProgress {
+    pub supplier: ExecutorIndex,
+    /// The supplier's estimates, when it began and now.
+    pub total_count: u64,
+    pub remaining_count: u64,
+}
+
+pub struct HistoryCopy {
+    /// A history with fewer outcomes comes from all sources at once, which saves round trips.
+    pub(crate) min_outcome_count: u64,
+    /// The store has every outcome before this block, but may not have synced them.
+    complete_block: BlockTime,
+    progress: Option<HistoryProgress>,
+    /// When the supplier's timeout began, and its remaining count then.
+    mark: (u64, u64),
+    takeover_count: u32,
+}
+
+impl HistoryCopy {
+    pub(crate) fn new(min_outcome_count: u64) -> Self {
+        Self {
+            min_outcome_count,
+            complete_block: BlockTime::default(),
+            progress: None,
+            mark: (0, 0),
+            takeover_count: 0,
+        }
+    }
+
+    pub fn get_complete_block(&self) -> BlockTime {
+        self.complete_block
+    }
+
+    /// Returns `None` unless a supplier is sending.
+    pub fn get_progress(&self) -> Option<HistoryProgress> {
+        self.progress
+    }
+
+    pub(crate) fn is_supplier(&self, peer: ExecutorIndex) -> bool {
+        self.progress.is_some_and(|progress| progress.supplier == peer)
+    }
+
+    /// Makes `peer`, which has `outcome_count` to send, the supplier unless a timely one exists. Returns whether it did.
+    pub(crate) fn try_assign_supplier(&mut self, now_us: u64, peer: ExecutorIndex, outcome_count: u64) -> bool {
+        if self.progress.is_some() {
+            if now_us < self.mark.0 + (SUPPLIER_TIMEOUT_US << self.takeover_count.min(MAX_DOUBLING_COUNT)) {
+                return false;
+            }
+            self.takeover_count += 1;
+        }
+        self.progress =
+            Some(HistoryProgress { supplier: peer, total_count: outcome_count, remaining_count: outcome_count });
+        self.mark = (now_us, outcome_count);
+        true
+    }
+
+    /// Reports that the store has every outcome before `block`. A `remaining_count` of zero ends the role of `peer`.
+    pub(crate) fn record_progress(&mut self, now_us: u64, peer: ExecutorIndex, block: BlockTime, remaining_count: u64) {
+        self.complete_block = self.complete_block.max(block);
+        let Some(progress) = self.progress.as_mut().filter(|progress| progress.supplier == peer) else { return };
+        progress.remaining_count = remaining_count.min(progress.total_count);
+        if remaining_count == 0 {
+            self.progress = None;
+        } else if remaining_count + self.min_outcome_count / 16 < self.mark.1 {
+            self.mark = (now_us, remaining_count);
+        }
+    }
+
+    pub(crate) fn release_supplier(&mut self, peer: ExecutorIndex) {
+        self.progress.take_if(|progress| progress.supplier == peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_supplier_is_replaced_and_each_takeover_doubles_the_timeout() {
+        let (mut copy, block) = (HistoryCopy::new(1_600), BlockTime { slot: 5, time_ms: 7 });
+        assert!(copy.try_assign_supplier(0, 1, 5_000));
+        copy.record_progress(10, 1, block, 4_899);
+        copy.record_progress(20, 1, block, 4_800);
+        assert!(!copy.try_assign_supplier(SUPPLIER_TIMEOUT_US + 9, 2, 4_800));
+        assert!(copy.try_assign_supplier(SUPPLIER_TIMEOUT_US + 10, 2, 4_800) && !copy.is_supplier(1));
+        assert!(!copy.try_assign_supplier(3 * SUPPLIER_TIMEOUT_US + 9, 3, 4_800));
+        copy.record_progress(3 * SUPPLIER_TIMEOUT_US, 2, BlockTime::default(), 0);
+        assert_eq!((copy.get_progress(), copy.get_complete_block()), (None, block));
+    }
+}
