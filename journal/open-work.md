@@ -15,9 +15,8 @@ The 15 rows of 0.4.0 each have an acceptance test on real processes, except that
 | An export lacks a slot-bound refusal at the retention's edge, with exit code 0 | Simulator, which excuses it. Seed 4002027 (`ExactExports`) was not examined. | Let a member that abstained store the refusal. |
 | A landing without a surviving certificate can get another bot's token | Seed 7102780 | See `tokens-and-signatures.md`. |
 | Three clocks, two of them under 2 s behind, send late; so does an uncounted pause | Expected failures | The design accepts the 2 s. |
-| A bot on plain HTTP without `min_solana_slot` can get a stale default pin after two faults | From reading | |
 | Under a retention, a false theft alarm if every voter overlooks the landing or loses its disk | Simulator, which excuses it | |
-| A side without the ledger answers "unknown" after a clone took over; the memo rule misses custom strategies | Documented | |
+| A side without the ledger answers "unknown" after a clone took over | Documented | |
 
 **10,000 fresh seeds do not pass.** In three runs of 2,500 to 4,500 seeds on nearly this code, two or three failed each time, nearly all on the cap's sum; 8204497 is a further one.
 The authors saw the new mutations caught one by one, mostly in builds with a switch. `scripts/check-mutations` has not run whole, and `guessed-token` and `request-forgotten` are unconfirmed.
