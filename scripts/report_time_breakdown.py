@@ -72,6 +72,12 @@ def fetch_timeline(url: str, token: str) -> list[Any]:
         return []
 
 
+def count_batch_members(timelines: dict[str, list[Any]]) -> int:
+    """Return the size of the smallest batch in which an executor has counted a vote on the intent."""
+    details = (event["detail"] for events in timelines.values() for event in events if event["event"] == "voted")
+    return min(int(match[1]) if (match := re.search(r"batch of (\d+)", detail)) else 1 for detail in details)
+
+
 def add_phase_times(phase_times: PhaseTimes, record: bytes, timelines: dict[str, list[Any]]) -> None:
     scheduled_us, call_us, answer_us = struct.unpack_from("<QII", record, 30)
 
@@ -97,6 +103,7 @@ def add_phase_times(phase_times: PhaseTimes, record: bytes, timelines: dict[str,
         "vote, last": voted[-1],
         "sent": sent[0],
         "answer": answer_us / 1000,
+        "batch size, no time": count_batch_members(timelines),
     }
     for phase, time_ms in phases.items():
         phase_times[record[1], phase].append(time_ms)

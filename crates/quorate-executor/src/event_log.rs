@@ -161,8 +161,15 @@ mod tests {
     fn votes_in_later_rounds_are_not_counted() {
         let (log, key) = (EventLog::new(64), IntentKey([1; 16]));
         let (excluded, request_hash, digest) = (ExecutorSet::EMPTY, RequestHash(1), Digest([2; 16]));
-        let create_vote =
-            |round| Event::VoteCounted { voter: 2, round, is_first: round == 1, excluded, request_hash, digest };
+        let create_vote = |round| Event::VoteCounted {
+            voter: 2,
+            round,
+            is_first: round == 1,
+            excluded,
+            member_count: 1,
+            request_hash,
+            digest,
+        };
         log.append(1, &mut vec![(key, create_vote(1)), (key, create_vote(2))]);
         assert_eq!(log.get_counters().vote_counts[2], 1);
     }

@@ -29,7 +29,7 @@ pub fn explain_intent(driver: &ProcessDriver, config: &ExecutorConfig, key: Inte
                     format!("from {}", if is_from_client { "a client".to_owned() } else { get_name(sender) }),
                 )
             }
-            Event::VoteCounted { voter, round, excluded, request_hash, digest, .. } => {
+            Event::VoteCounted { voter, round, excluded, member_count, request_hash, digest, .. } => {
                 explanation.votes.push(ExplainedVote {
                     voter: get_name(voter),
                     round: round.into(),
@@ -37,7 +37,8 @@ pub fn explain_intent(driver: &ProcessDriver, config: &ExecutorConfig, key: Inte
                     digest: hex::encode(digest.0),
                     excluded: get_names(excluded),
                 });
-                ("voted", format!("{} in round {round}", get_name(voter)))
+                let batch = if member_count > 1 { format!(", in a batch of {member_count}") } else { String::new() };
+                ("voted", format!("{} in round {round}{batch}", get_name(voter)))
             }
             Event::SkipCounted { executor, round } => ("skipped", format!("{} in round {round}", get_name(executor))),
             Event::CloseCounted { executor, reason } => ("closed", format!("{}: {reason}", get_name(executor))),

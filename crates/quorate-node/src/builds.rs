@@ -8,6 +8,9 @@ use smallvec::SmallVec;
 
 use crate::{Driver, Node, ShardInput};
 
+/// A batch takes no further intents past this many requests, which delay the worker's next input by half a millisecond.
+const MAX_FILLED_COUNT: usize = 64;
+
 struct Build {
     shard_index: usize,
     id: BuildId,
@@ -34,6 +37,12 @@ impl<W> BuildBatch<W> {
 
     pub(super) fn count_free_lanes(&self) -> usize {
         self.max_count.saturating_sub(self.builds.len())
+    }
+
+    /// Returns the lanes that the signer's last call would leave empty, if it has lanes and the batch may still grow.
+    pub(super) fn count_wasted_lanes(&self) -> usize {
+        let may_grow = self.max_count == MAX_BUILD_BATCH_COUNT && self.builds.len() < MAX_FILLED_COUNT;
+        if may_grow { self.builds.len().next_multiple_of(self.max_count) - self.builds.len() } else { 0 }
     }
 
     pub(super) fn push(&mut self, shard_index: usize, id: BuildId, request: Request) {

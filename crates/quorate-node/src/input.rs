@@ -86,7 +86,6 @@ impl<W> ShardInput<W> {
         match self {
             Self::ClientRequest { request, .. } => Some(request.key.to_prefix()),
             Self::Message { message, .. } => Some(message.get_prefix()),
-            Self::Receipt { key, .. } => Some(key.to_prefix()),
             _ => None,
         }
     }

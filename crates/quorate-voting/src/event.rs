@@ -27,6 +27,8 @@ pub enum Event {
         /// The voter has no vote in an earlier round.
         is_first: bool,
         excluded: ExecutorSet,
+        /// The size of the intent's batch here, or 1.
+        member_count: u8,
         request_hash: RequestHash,
         digest: Digest,
     },

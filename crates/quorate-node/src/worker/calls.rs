@@ -1,6 +1,6 @@
 //! The admitted requests of clients, which wait here to form batches. `journal/batch-path.md` has the measurements.
 //!
-//! Without a backlog they wait only for the end of the pass's input. Under one, a full batch saves more time than its wait costs.
+//! Without a present or recurring backlog they wait only for the end of the pass's input. Under one, a full batch saves more time than its wait costs.
 
 use quorate_rules::MAX_MEMBER_COUNT;
 use quorate_voting::ClientRequest;

@@ -132,16 +132,26 @@ impl<D: Driver> ShardWorker<D> {
         self.admit_inputs(inputs);
         self.promote_backups();
         self.handle_deferred_inputs();
-        if self.calls.find_timeout_us().is_some_and(|due_us| due_us <= self.now_us || !self.shard.has_recent_backlog())
-        {
+        let has_backlog = self.node.is_batching(self.now_us) || self.shard.has_backlog();
+        if self.calls.find_timeout_us().is_some_and(|due_us| due_us <= self.now_us || !has_backlog) {
             self.release_calls();
         }
         self.shard.advance_state();
         self.flush_effects();
-        let limit = if batch.is_empty() && self.count_due_builds() == 0 { 0 } else { batch.count_free_lanes() };
-        self.shard.take_builds(limit, |id, request| batch.push(self.shard_index, id, request.clone()));
+        self.fill_build_batch(batch, has_backlog);
         self.node.backlog.share_deferral(&mut self.shard);
         self.publish_state();
+    }
+
+    fn fill_build_batch(&mut self, batch: &mut BuildBatch<D::Waiter>, has_backlog: bool) {
+        let mut limit = if batch.is_empty() && self.count_due_builds() == 0 { 0 } else { batch.count_free_lanes() };
+        loop {
+            self.shard.take_builds(limit, |id, request| batch.push(self.shard_index, id, request.clone()));
+            limit = if has_backlog && self.shard.get_build_queue_length() > 0 { batch.count_wasted_lanes() } else { 0 };
+            if limit == 0 {
+                return;
+            }
+        }
     }
 
     fn update_time(&mut self) {

@@ -149,9 +149,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.shared.build_queue.extend_deferral(until_us)
     }
 
-    /// Returns whether this executor has had a backlog within the last moments, or its fastest quorum has one.
-    pub fn has_recent_backlog(&self) -> bool {
-        self.shared.build_queue.is_deferring(self.now_us) || self.shared.view.quorum_excess_us >= MIN_BACKLOG_DELAY_US
+    /// Returns whether this executor or its fastest quorum has a backlog.
+    pub fn has_backlog(&self) -> bool {
+        self.get_backlog_us().max(self.shared.view.quorum_excess_us) >= MIN_BACKLOG_DELAY_US
     }
 
     /// Returns the monotonic time until which a recurring backlog makes builds and packets wait for full batches.

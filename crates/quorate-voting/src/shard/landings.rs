@@ -51,6 +51,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     held.extend(members());
                 }
             }
+            self.prefetch_intents(grouping.single_indexes.iter().map(|&at| receipts[at].key.to_prefix()));
             for &item_index in &grouping.single_indexes {
                 if let Some(index) = self.isolate_intent(receipts[item_index].key) {
                     self.apply_receipt(index, receipts[0].block);
@@ -73,6 +74,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     /// Handles some of this shard's landings in `block`, ahead of [`Shard::handle_block`].
     pub fn handle_landings(&mut self, block: BlockTime, landings: &[Landing]) {
         let prefixes = landings.iter().map(|landing| landing.key.to_prefix()).enumerate();
+        prefixes.clone().for_each(|(_, prefix)| self.intents.prefetch_bucket(prefix));
         let grouping = self.group_items(prefixes, |item_index, batch, position| {
             let (landing, member) = (&landings[item_index], batch.open.get(position));
             let built = member.and_then(|member| member.candidate.get_transaction());

@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub use batches::ClientRequest;
 pub use builds::BuildId;
 use quorate_rules::{IntentKind, LogSequence, RefusedRequest, ViewId};
-use quorate_types::{BlockTime, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
+use quorate_types::{BlockTime, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId, prefetch_value};
 use quorate_wire::{
     Cluster, Delivery, IntentTerms, LedgerDelay, Lookup, Membership, Message, Reply, TieBreaker, UnfinishedIntent, View,
 };
@@ -117,6 +117,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             indexes.inspect(|&index| self.intents.prefetch_entry(index)).collect();
         let votings = indexes.iter().filter_map(|&index| self.intents.get(index)?.intent.get_voting());
         votings.for_each(Voting::prefetch_message_state);
+        let batches = indexes.iter().filter_map(|&index| self.find_batch(index));
+        batches.for_each(|batch| prefetch_value(&batch.names[..]));
     }
 
     /// Starts to load the intents that follow the one at `position` in `indexes`. Called for each position in turn, it

@@ -280,6 +280,13 @@ impl Voting {
     /// fee and a peer's details take precedence.
     pub fn complete_outcome(&self, own_index: ExecutorIndex, outcome: &mut Outcome) {
         let OutcomeStatus::Submitted { signature } = outcome.status else { return };
+        let is_complete = |outcome: &Outcome| {
+            let has_fee = outcome.details.fee_payer.and(outcome.details.execution.fee_lamports).is_some();
+            has_fee && !outcome.is_provisional && !outcome.voters.is_empty()
+        };
+        if is_complete(outcome) {
+            return;
+        }
         let (block, report) = (outcome.get_block_time(), self.exchange.find_landing_report(&self.candidates));
         let certified = self.certificate.and_then(|certificate| {
             Some((self.candidates.find_by_hash(certificate.version.request_hash)?, certificate.voters))
@@ -302,7 +309,7 @@ impl Voting {
             let last_vote = self.records.get_own_record(own_index).find_last_vote(own_index);
             RequestSummary::complete_outcome(&self.candidates.list_summaries(last_vote), outcome);
         }
-        if let Some(built) = self.candidates.as_slice().iter().find(has_signature) {
+        if let Some(built) = self.candidates.as_slice().iter().find(has_signature).filter(|_| !is_complete(outcome)) {
             outcome.merge(&built.to_outcome(signature, block, ExecutorSet::EMPTY));
         }
     }

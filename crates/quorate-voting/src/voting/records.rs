@@ -129,11 +129,13 @@ impl Records {
             self.arrival_times_us[author] = arrival_us;
             let is_first = (0..round).all(|earlier_round| self.tally.get_vote(author, earlier_round).is_none());
             let (ballot, round) = (self.tally.get_vote(author, round), round as u8);
+            let member_count = context.header.count_members() as u8;
             context.report_event(ballot.map_or(Event::SkipCounted { executor, round }, |vote| Event::VoteCounted {
                 voter: executor,
                 round,
                 is_first,
                 excluded: vote.excluded,
+                member_count,
                 request_hash: vote.version.request_hash,
                 digest: vote.version.digest,
             }));
