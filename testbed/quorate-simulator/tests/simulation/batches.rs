@@ -84,8 +84,8 @@ fn refused_or_contested_member_delays_no_other() {
 
 #[test]
 fn vote_for_other_bytes_of_one_member_counts_for_the_others_only() {
-    // The vote arrives after the build at the ingress, and before it at the slow executor.
-    for slow_index in [A, C] {
+    // The slow executor has the others' votes before its own build.
+    for slow_index in [A, B, C] {
         let mut world = start_world(create_batch_settings());
         kill_executors(&mut world, &[D, E]);
         world.apply_fault(FaultKind::CorruptInput.with_targets([B]));
@@ -117,6 +117,28 @@ fn power_loss_at_any_step_of_a_batch_lands_no_member_twice() {
         }
         finish_run(&mut world);
     }
+}
+
+#[test]
+fn voter_with_an_empty_disk_votes_on_no_member_of_its_batch_again() {
+    let mut world = start_world(create_batch_settings());
+    let loss = drop_messages(&mut world, &[A, B, C], &[D, E]);
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets([A, B, C]));
+    let calls = fire_batch(&mut world, A, |trigger| Trigger { window_ms: 3_000, is_abandoned: true, ..trigger });
+    world.run_for(50 * MS);
+    restart_executor(&mut world, C, FaultKind::Wipe);
+    await_activation(&mut world, C);
+    drop_messages(&mut world, &[A, B], &[C, D, E]);
+    world.undo_fault(loss);
+    fire_batch(&mut world, D, |trigger| Trigger { action: ActionKind::Instructions, ..trigger });
+    world.run_for(200 * MS);
+    for call in calls {
+        let votes = &world.get_history().intents[&call.key].votes;
+        let list_digests =
+            |voter| Vec::from_iter(votes.iter().filter(|vote| vote.voter == voter).map(|vote| vote.digest));
+        assert!(!list_digests(D).is_empty() && list_digests(C) == list_digests(A)[..1], "votes={votes:?}");
+    }
+    finish_run(&mut world);
 }
 
 #[test]
