@@ -107,8 +107,8 @@ impl HealthPublisher {
                 .get_fee_payers()
                 .usable
                 .contains(&FeePayerId::from_address(default_fee_payer.as_array())),
-            is_cap_unchecked: self.node.is_ready() && self.node.get_spending().lock_accounts().has_unchecked_cap(),
-            is_cap_spent: !can_pay_fee(&self.node.get_spending().list_usage(), &configuration.submitting_tokens),
+            is_cap_unchecked: self.node.is_ready() && self.node.get_spending().has_unchecked_cap(),
+            is_cap_spent: !can_pay_fee(&self.node.get_spending().get_usage(), &configuration.submitting_tokens),
             has_disabled_strategy: driver.configuration.has_disabled_strategy(),
             has_ledger_errors: !report.errors.is_empty(),
             is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),

@@ -45,7 +45,7 @@ impl StatusSources<'_> {
             problems: list_problems(&self.health, self.config),
             quorum_margin: self.health.margin,
             ledger: Some(self.collect_ledger_status()),
-            caps: self.node.get_spending().list_usage().into_iter().map(to_cap_status).collect(),
+            caps: self.node.get_spending().get_usage().iter().cloned().map(to_cap_status).collect(),
             configuration: Some(self.collect_configuration()),
             newest_slot: driver.ledger.get_newest_slot().unwrap_or(0),
             followed_slot: self.followed_slot,

@@ -29,7 +29,7 @@ impl<D: Driver> Node<D> {
             }
             let log_end = self.driver.get_log_end();
             self.query_shards(ShardInput::StartLogEpoch).await;
-            self.append_spending_checkpoint();
+            self.append_spending_checkpoint().await;
             let deletion_floor = self.store_checkpoint().await;
             previous_log_end.replace(log_end).into_iter().for_each(|ticket| self.driver.truncate_log(ticket));
             self.driver.set_retention_watermark(deletion_floor);

@@ -128,13 +128,13 @@ pub struct Node<D> {
     /// See [`Node::get_checkpoint`].
     checkpoint: AtomicCell<BlockTime>,
     recovery: RecoveryState,
-    spending: SpendingMeter,
+    spending: Arc<SpendingMeter>,
 }
 
 impl<D: Driver> Node<D> {
     /// The unfinished intents of `replay` are the first input of the shards, so no peer can copy them without those.
     pub fn new(driver: D, cluster: Arc<Cluster>, settings: NodeSettings, replay: &Replay) -> Self {
-        let spending = SpendingMeter::new(cluster.get_own_index(), cluster.members.len());
+        let spending = Arc::new(SpendingMeter::new(cluster.get_own_index(), cluster.members.len()));
         replay.spending.iter().for_each(|record| spending.lock_accounts().apply_record(record));
         if replay.progress.copied_number.is_none() {
             spending.lock_accounts().record_loss(quorate_wire::SpendingLoss::OwnDisk);

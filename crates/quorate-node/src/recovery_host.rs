@@ -183,8 +183,8 @@ impl<D: Driver> ShardLink for Node<D> {
         Node::complete_lookup(self, key, stored);
     }
 
-    fn export_spending_state(&self) -> SpendingCopy {
-        Node::export_spending_state(self)
+    async fn export_spending_state(&self) -> SpendingCopy {
+        Node::export_spending_state(self).await
     }
 
     fn import_spending_state(&self, peer: ExecutorIndex, is_peer_active: bool, state: SpendingCopy) {

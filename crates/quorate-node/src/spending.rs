@@ -1,8 +1,9 @@
 //! Connects the accounts of the caps to the log, to the recovery's copies and to the outcome store.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use quorate_spending::{SpendingMeter, UnsummedLandings};
+use quorate_spending::{Accounts, SpendingMeter, UnsummedLandings};
 use quorate_types::{ExecutorIndex, OutcomeFilter, Slot};
 use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingLoss, SpendingRecord};
 
@@ -13,6 +14,41 @@ const SUM_INTERVAL_US: u64 = 50_000;
 const CHARGE_TIMEOUT_US: u64 = 30_000_000;
 /// With more landings without a charge, they do so at once.
 const MAX_UNKNOWN_COUNT: usize = 1_000_000;
+
+#[derive(Default)]
+struct Sums {
+    landings: UnsummedLandings,
+    /// Every landing through this slot has been read.
+    read_slot: Slot,
+    /// The slot at which the sums have stopped, and since when.
+    waiting_since: Option<(Slot, u64)>,
+}
+
+impl Sums {
+    /// `is_read` says whether the store was read to its end after `verified_slot` was verified.
+    fn advance_accounts(
+        &mut self,
+        accounts: &mut Accounts,
+        (summed_slot, verified_slot): (Slot, Slot),
+        is_read: bool,
+        retention_watermark: Slot,
+        now_us: u64,
+    ) {
+        // The store may lack the landings before the watermark's slot.
+        let has_dropped = accounts.get_summed_slot().max(self.read_slot) + 1 < retention_watermark;
+        self.read_slot = if is_read { verified_slot } else { self.read_slot };
+        self.waiting_since.take_if(|waiting| waiting.0 != summed_slot);
+        if summed_slot >= verified_slot
+            || is_read && !has_dropped && accounts.add_landings(&mut self.landings, verified_slot)
+        {
+            return;
+        }
+        let (_, since_us) = *self.waiting_since.get_or_insert((summed_slot, now_us));
+        if has_dropped || now_us > since_us + CHARGE_TIMEOUT_US || self.landings.unknown.len() > MAX_UNKNOWN_COUNT {
+            accounts.skip_landings(&mut self.landings, verified_slot);
+        }
+    }
+}
 
 impl<D: Driver> Node<D> {
     pub fn get_spending(&self) -> &SpendingMeter {
@@ -25,13 +61,22 @@ impl<D: Driver> Node<D> {
         }
     }
 
+    /// Runs `call` on the router's thread, which may lock the accounts.
+    async fn call_accounts<R: Send + 'static>(
+        &self,
+        call: impl FnOnce(&SpendingMeter, &mut Accounts) -> R + Send + 'static,
+    ) -> R {
+        let meter = Arc::clone(&self.spending);
+        self.call_tracker(move |_, _| call(&meter, &mut meter.lock_accounts())).await
+    }
+
     /// Appends the state of all accounts, so that none depends on an earlier log record.
-    pub(super) fn append_spending_checkpoint(&self) {
-        let accounts = self.spending.lock_accounts();
-        // The lock orders the record of the loss with those of its changes.
-        if !accounts.is_empty() || accounts.get_loss() != SpendingLoss::None {
-            self.append_spending_records(accounts.create_records());
-        }
+    pub(super) async fn append_spending_checkpoint(&self) {
+        let create_records = |_: &_, accounts: &mut Accounts| {
+            let has_state = !accounts.is_empty() || accounts.get_loss() != SpendingLoss::None;
+            if has_state { accounts.create_records() } else { Vec::new() }
+        };
+        self.append_spending_records(self.call_accounts(create_records).await);
     }
 
     /// Ends the start of the accounts, before the first vote.
@@ -51,8 +96,8 @@ impl<D: Driver> Node<D> {
 
     /// Returns the spent units for a starting peer. The list of unfinished intents must precede it, because a reservation
     /// moves from there to here.
-    pub(super) fn export_spending_state(&self) -> SpendingCopy {
-        self.spending.lock_accounts().create_copy()
+    pub(super) async fn export_spending_state(&self) -> SpendingCopy {
+        self.call_accounts(|_, accounts| accounts.create_copy()).await
     }
 
     /// Takes a source's `copy`, after the shards have restored its unfinished intents.
@@ -66,38 +111,30 @@ impl<D: Driver> Node<D> {
 
     /// Sums the charges of the verified landings, for the life of the executor.
     pub async fn run_spending_sums(&self) -> ! {
-        // The outcomes before `sequence` include every landing through `read_slot`.
-        let (mut landings, mut sequence, mut read_slot) = (UnsummedLandings::default(), 0, 0);
-        let mut waiting_since = (0, self.driver.get_monotonic_us());
+        let (mut sums, mut sequence) = (Sums::default(), 0);
         loop {
             self.driver.sleep(SUM_INTERVAL_US).await;
-            let (outcome_count, now_us) =
-                (self.driver.get_store_status().outcome_count, self.driver.get_monotonic_us());
-            let slots = self.spending.lock_accounts().poll_unsummed_slots();
-            let Some((summed_slot, verified_slot)) = slots else {
-                if self.is_ready() && self.spending.lock_accounts().is_empty() {
-                    sequence = outcome_count;
-                }
-                waiting_since.1 = now_us;
+            let (outcome_count, is_ready) = (self.driver.get_store_status().outcome_count, self.is_ready());
+            let poll_slots = |meter: &SpendingMeter, accounts: &mut Accounts| {
+                let slots = accounts.poll_unsummed_slots();
+                slots.is_none().then(|| meter.publish_usage(accounts));
+                (slots, accounts.is_empty())
+            };
+            let (slots, is_empty) = self.call_accounts(poll_slots).await;
+            let Some(slots) = slots else {
+                sequence = if is_ready && is_empty { outcome_count } else { sequence };
+                sums.waiting_since = None;
                 continue;
             };
-            let is_read = self.read_landings(&mut landings, &mut sequence, summed_slot).await;
-            let mut accounts = self.spending.lock_accounts();
-            // The store may lack the landings before the watermark's slot.
-            let has_dropped = accounts.get_summed_slot().max(read_slot) + 1 < self.get_view().retention_watermark;
-            read_slot = if is_read { verified_slot } else { read_slot };
-            if waiting_since.0 != summed_slot || summed_slot >= verified_slot {
-                waiting_since = (summed_slot, now_us);
-            }
-            if summed_slot < verified_slot {
-                let is_summed = is_read && !has_dropped && accounts.add_landings(&mut landings, verified_slot);
-                let is_overdue =
-                    now_us > waiting_since.1 + CHARGE_TIMEOUT_US || landings.unknown.len() > MAX_UNKNOWN_COUNT;
-                if has_dropped || is_overdue && !is_summed {
-                    accounts.skip_landings(&mut landings, verified_slot);
-                }
-            }
-            accounts.publish_unsummed(&landings);
+            let is_read = self.read_landings(&mut sums.landings, &mut sequence, slots.0).await;
+            let (watermark, now_us) = (self.get_view().retention_watermark, self.driver.get_monotonic_us());
+            let advance_sums = move |meter: &SpendingMeter, accounts: &mut Accounts| {
+                sums.advance_accounts(accounts, slots, is_read, watermark, now_us);
+                accounts.publish_unsummed(&sums.landings);
+                meter.publish_usage(accounts);
+                sums
+            };
+            sums = self.call_accounts(advance_sums).await;
         }
     }
 

@@ -74,7 +74,7 @@ pub trait ShardLink {
     /// Passes the result of a deferred look-up to its shard.
     fn complete_lookup(&self, key: IntentKey, stored: Result<Option<Outcome>, Damaged>);
 
-    fn export_spending_state(&self) -> SpendingCopy;
+    fn export_spending_state(&self) -> impl Future<Output = SpendingCopy>;
 
     fn import_spending_state(&self, peer: ExecutorIndex, is_peer_active: bool, state: SpendingCopy);
 }

@@ -7,12 +7,17 @@ use smallvec::SmallVec;
 use crate::Quorums;
 
 /// Identifies and orders the claims of one intent: the attempt in the top byte, and a hash of the claimed ranges.
+/// The members of a batch share one, whose hash covers all their versions and ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClaimNumber([u8; 8]);
 
 impl ClaimNumber {
     pub fn new(attempt: u8, hash: u64) -> Self {
         Self((u64::from(attempt) << 56 | hash >> 8).to_be_bytes())
+    }
+
+    pub fn get_attempt(self) -> u8 {
+        self.0[0]
     }
 }
 

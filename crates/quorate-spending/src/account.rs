@@ -5,7 +5,7 @@ use quorate_wire::LandedSum;
 
 use crate::allocator::Allocator;
 use crate::comparison::Comparison;
-use crate::range_set::{ALL_UNITS, RangeMultiset, RangeSet, Units};
+use crate::range_set::{RangeMultiset, RangeSet, Units, count_units};
 use crate::start_check::AccountCheck;
 
 #[derive(Default)]
@@ -57,10 +57,9 @@ impl Account {
     }
 
     pub fn count_used_units(&self) -> u64 {
-        match self.reserved.as_set() {
-            reserved if reserved.is_empty() => self.spent.get_unit_count(),
-            reserved => RangeSet::find_common([&self.spent, reserved], 1, ALL_UNITS).get_unit_count(),
-        }
+        let reserved = self.reserved.as_set();
+        let common = reserved.iter().flat_map(|range| self.spent.iter_within(range));
+        self.spent.get_unit_count() + (reserved.get_unit_count() - common.map(|range| count_units(&range)).sum::<u64>())
     }
 
     /// Returns whether `amount` more units keep the used ones within `maximum`. After a cap was lowered, units above it count.

@@ -58,8 +58,8 @@ fn merge_ranges(claims: &[&Claim]) -> Option<RangeList> {
 }
 
 impl Accounts {
-    /// Returns a claim for each of `charges`, or `None` unless their sum has [`Headroom::Ample`]. It reserves nothing. An
-    /// empty charge gets a claim without ranges.
+    /// Returns a claim for each of `charges`, or `None` unless their sum has [`Headroom::Ample`]. It reserves nothing, and the
+    /// caller completes the claims with [`Claim::share_number`].
     pub fn issue_batch_claims(&mut self, charges: &[&Charge], expiry_slot: Slot) -> Option<Vec<Claim>> {
         let (sum, held) = (sum_charges(charges)?, Reservations::default());
         // Otherwise the members count toward the demand one by one.
@@ -69,9 +69,8 @@ impl Accounts {
         self.record_demand(&sum);
         let mut whole = self.issue_claim(&sum, 0, std::iter::empty(), &held)?;
         let create_claim = |charge: &&Charge| {
-            let mut claim = Claim { attempt: 0, period_start_s: sum.period_start_s, ranges: SmallVec::new() };
+            let mut claim = Claim { ranges: SmallVec::new(), ..whole };
             charge.amounts.iter().for_each(|&amount| take_units(&mut whole.ranges, amount, &mut claim));
-            claim.ranges.sort_unstable();
             claim
         };
         Some(charges.iter().map(create_claim).collect())

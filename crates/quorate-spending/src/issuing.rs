@@ -153,12 +153,12 @@ impl Accounts {
         earlier: impl Iterator<Item = &'a Claim> + Clone,
         held: &Reservations,
     ) -> Option<Claim> {
-        let mut claim = Claim { attempt, period_start_s: charge.period_start_s, ranges: Default::default() };
+        let mut claimed = smallvec::SmallVec::new();
         let rank = self.get_rank();
         self.exclude_reservations(held, |accounts| {
             iter_amounts(charge).enumerate().try_for_each(|(index, (id, amount))| {
                 let later_count = 2 * (charge.amounts.len() - index - 1);
-                let max_range_count = Claim::MAX_RANGE_COUNT.checked_sub(claim.ranges.len() + later_count)?;
+                let max_range_count = Claim::MAX_RANGE_COUNT.checked_sub(claimed.len() + later_count)?;
                 let (maximum, min_peer_count) = (accounts.get_maximum(id.cap), accounts.quorum_size - 1);
                 let (allocator, [spent, reserved], comparison) = accounts.open_account(id)?.split_allocator();
                 let earlier = earlier.clone().flat_map(Claim::iter_ranges).filter(|entry| entry.0 == id);
@@ -176,12 +176,12 @@ impl Accounts {
                 // A unit that fewer peers have spent may be one that they are about to drop.
                 let ranges =
                     allocator.allocate_units(rank, &demand, || comparison.find_spent_by_peers(min_peer_count))?;
-                claim.ranges.extend(reused.iter().chain(ranges).map(|range| to_claimed_range(id.cap, range)));
+                claimed.extend(reused.iter().chain(ranges).map(|range| to_claimed_range(id.cap, range)));
                 Some(())
             })
         })?;
-        claim.ranges.sort_unstable();
-        Some(claim)
+        claimed.sort_unstable();
+        Some(Claim::new(attempt, charge.period_start_s, claimed))
     }
 }
 

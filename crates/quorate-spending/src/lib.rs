@@ -31,8 +31,10 @@ mod sums;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard};
 use quorate_types::{Cap, CapId, Charge, ExecutorIndex, ExecutorSet, PeriodCaps, Slot, TokenId};
 use quorate_wire::{AccountId, Claim, ClaimedRange, Reservation, SumPosition};
@@ -48,20 +50,32 @@ pub use self::settlements::Settlements;
 use self::start_check::StartCheck;
 pub use self::sums::{CapUsage, UnsummedLandings};
 
-/// One executor's accounts, for all of its threads.
+/// One executor's accounts.
+///
+/// While the executor is active, only the threads of the shards and the router may lock them. Any other thread can wait tens of
+/// milliseconds for a CPU, and every shard would wait with it. Those read what the router has published.
 pub struct SpendingMeter {
     accounts: Mutex<Accounts>,
     has_had_caps: AtomicBool,
     /// Whether [`Self::lacks_checked_quorum`] holds for any token.
     has_blocked_cap: AtomicBool,
+    has_unchecked_cap: AtomicBool,
     has_continued_period: AtomicBool,
+    usage: ArcSwap<Vec<CapUsage>>,
 }
 
 impl SpendingMeter {
     pub fn new(own_index: ExecutorIndex, executor_count: usize) -> Self {
         let accounts = Mutex::new(Accounts::new(own_index, executor_count));
-        let [has_had_caps, has_blocked_cap, has_continued_period] = Default::default();
-        Self { accounts, has_had_caps, has_blocked_cap, has_continued_period }
+        let [has_had_caps, has_blocked_cap, has_unchecked_cap, has_continued_period] = Default::default();
+        Self {
+            accounts,
+            has_had_caps,
+            has_blocked_cap,
+            has_unchecked_cap,
+            has_continued_period,
+            usage: ArcSwap::default(),
+        }
     }
 
     pub fn lock_accounts(&self) -> MutexGuard<'_, Accounts> {
@@ -76,6 +90,7 @@ impl SpendingMeter {
         accounts.caps = caps.into_iter().map(|cap| (cap.budget.to_cap_id(), cap)).collect();
         accounts.refresh_periods();
         self.publish_checks(&accounts);
+        self.publish_usage(&accounts);
     }
 
     /// Notes that a peer has a cap, whose claims this executor then reserves even without that document.
@@ -101,6 +116,7 @@ impl SpendingMeter {
     /// Must follow each change of the peers, of their checks or of the periods.
     pub fn publish_checks(&self, accounts: &Accounts) {
         self.has_blocked_cap.store(accounts.iter_blocked_caps().next().is_some(), Ordering::Relaxed);
+        self.has_unchecked_cap.store(accounts.has_unchecked_cap(), Ordering::Relaxed);
         self.has_continued_period.store(accounts.periods.has_continued_period(), Ordering::Relaxed);
     }
 
@@ -110,8 +126,17 @@ impl SpendingMeter {
             && self.lock_accounts().iter_blocked_caps().any(|cap| [None, token].contains(&cap.budget.token))
     }
 
-    pub fn list_usage(&self) -> Vec<CapUsage> {
-        self.lock_accounts().list_usage()
+    pub fn has_unchecked_cap(&self) -> bool {
+        self.has_unchecked_cap.load(Ordering::Relaxed)
+    }
+
+    pub fn publish_usage(&self, accounts: &Accounts) {
+        self.usage.store(Arc::new(accounts.list_usage()));
+    }
+
+    /// Returns the usage that was last published.
+    pub fn get_usage(&self) -> Arc<Vec<CapUsage>> {
+        self.usage.load_full()
     }
 }
 

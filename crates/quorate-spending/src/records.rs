@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use quorate_types::{Budget, Slot};
-use quorate_wire::{AccountId, LandedSum, LogRecord, SpendingRecord, SpentUnits, SumPosition};
+use quorate_wire::{AccountId, LandedSum, LogRecord, SpendingLoss, SpendingRecord, SpentUnits, SumPosition};
 
 use crate::range_set::{ALL_UNITS, RangeSet, Units};
 use crate::{Accounts, sums};
@@ -60,7 +60,8 @@ impl Accounts {
         });
         let mut records = self.create_spent_records(spent);
         records.push(SpendingRecord::MinPeriod(self.periods.get_min_start_s()));
-        records.push(SpendingRecord::Loss(self.get_loss()));
+        // These records may reach the log after a later loss, so they end none.
+        records.extend(Some(self.get_loss()).filter(|&loss| loss != SpendingLoss::None).map(SpendingRecord::Loss));
         records.extend(self.first_slot.map(SpendingRecord::FirstSlot));
         records.push(if self.by_id.len() <= MAX_RECORD_SUM_COUNT {
             SpendingRecord::Sums(self.sum_position, self.by_id.iter().map(|(&id, account)| (id, account.sum)).collect())

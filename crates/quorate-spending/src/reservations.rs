@@ -98,7 +98,7 @@ impl Reservations {
                 &reservation.claim.ranges,
                 reservation.expiry_slot,
             );
-            let number = reservation.claim.compute_number();
+            let number = reservation.claim.number;
             self.add_entry(Entry { reservation: reservation.clone(), number, stage: Stage::Restored });
         }
     }

@@ -65,8 +65,8 @@ impl Executor {
 
     fn try_reserve_in_period(&self, period_start_s: u64, units: Range<u64>, expiry_slot: Slot) -> Option<Reservations> {
         let range = ClaimedRange { cap: BUDGET.to_cap_id(), start: units.start, length: units.end - units.start };
-        let claim = Claim { attempt: 0, period_start_s, ranges: [range][..].into() };
-        let (number, check) = (claim.compute_number(), decode_value(&mut &[0; 8][..]).unwrap());
+        let claim = Claim::new(0, period_start_s, [range][..].into());
+        let (number, check) = (claim.number, decode_value(&mut &[0; 8][..]).unwrap());
         let reservation = Reservation { check, signature_head: (&SIGNATURE).into(), expiry_slot, claim };
         let mut reservations = Reservations::default();
         reservations.try_reserve(&mut self.meter.lock_accounts(), reservation, number).then_some(reservations)
@@ -234,7 +234,7 @@ fn executors_that_each_lack_a_charge_complete_the_sum_together() {
         }
         send_reports(&mut executors, &[0, 1], &[0, 1]);
     }
-    assert_eq!([0, 1].map(|index| executors[index].meter.list_usage()[0].spent), [6; 2]);
+    assert_eq!([0, 1].map(|index| executors[index].meter.lock_accounts().list_usage()[0].spent), [6; 2]);
 }
 
 #[test]
@@ -244,7 +244,7 @@ fn initial_records_spend_the_first_units_and_leave_the_exact_remainder() {
         let LogRecord::Spending(record) = record else { panic!("record={record:?}") };
         executor.meter.lock_accounts().apply_record(&record);
     }
-    assert_eq!(executor.meter.list_usage()[0].spent, 45);
+    assert_eq!(executor.meter.lock_accounts().list_usage()[0].spent, 45);
     let issue_claim = |amount| {
         executor.meter.lock_accounts().issue_claim(&create_charge(amount), 0, [].into_iter(), &Reservations::default())
     };
@@ -258,7 +258,7 @@ fn provisional_charge_is_not_summed() {
     let executor = Executor::start(0, 10, 0..5);
     let landing = Outcome { is_provisional: true, ..create_landing(15, Some(create_charge(3))) };
     executor.verify_blocks(EXPIRY_SLOT, &[landing]);
-    let usage = &executor.meter.list_usage()[0];
+    let usage = &executor.meter.lock_accounts().list_usage()[0];
     assert_eq!((usage.spent, usage.sum_slot), (0, Some(14)));
 }
 
@@ -315,7 +315,7 @@ proptest::proptest! {
     ) {
         let [issuer, peer, ..] = start_cluster(1_000_000);
         let create_member_charge = |&(token_number, own_amount, amount): &(u64, u64, u64)| {
-            let amounts = [(quorate_types::CapId(2 + token_number), own_amount), (BUDGET.to_cap_id(), amount)];
+            let amounts = [(BUDGET.to_cap_id(), amount), (quorate_types::CapId(2 + token_number), own_amount)];
             Charge { period_start_s: 0, amounts: amounts.into_iter().filter(|amount| amount.1 > 0).collect() }
         };
         let charges = Vec::from_iter(amounts.iter().map(create_member_charge));

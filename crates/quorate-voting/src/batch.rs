@@ -59,7 +59,7 @@ impl MemberName {
         claims.fill_with(|| (self.get_check(), self.binding.claim.expect("the members of a batch are bound together")));
     }
 
-    fn get_check(&self) -> VoteCheck {
+    pub fn get_check(&self) -> VoteCheck {
         self.binding.version.expect("the members of a batch are bound together")
     }
 }
@@ -152,8 +152,8 @@ impl Batch {
                 round,
                 follows_skips,
                 excluded,
-                members: names.clone().map(|name| (name.key.to_prefix(), name.get_check())).collect(),
-                claims: names.map_while(|name| claim.and(name.binding.claim)).collect(),
+                members: names.map(|name| (name.key.to_prefix(), name.get_check())).collect(),
+                claim,
             },
             Message::CompactOutcome { report, .. } => {
                 let to_member = |(name, finished): (&MemberName, &FinishedMember)| {

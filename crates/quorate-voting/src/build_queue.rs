@@ -27,6 +27,8 @@ const SLACK_PER_BATCH_DELAY: u64 = 100;
 pub(super) enum BuildRole {
     Backup,
     Needed,
+    /// The ingress's build under a cap. Every vote waits for its claim.
+    Claiming,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +46,7 @@ type Heap = BinaryHeap<Reverse<QueuedBuild>>;
 #[derive(Default)]
 pub(super) struct BuildQueue {
     /// By role and priority.
-    heaps: [[Heap; Priority::COUNT]; 2],
+    heaps: [[Heap; Priority::COUNT]; 3],
     /// The sum of the member counts.
     length: usize,
     deferring_since_us: u64,
@@ -91,7 +93,7 @@ impl BuildQueue {
     pub fn update_deferral(&mut self, now_us: u64, quorum_excess_us: u64) {
         let is_old = |queued_us| now_us >= queued_us + MIN_BACKLOG_DELAY_US;
         let has_backlog = self.get_length() >= MIN_BACKLOG_LENGTH
-            && self.find_queued_us(&[BuildRole::Needed, BuildRole::Backup]).is_some_and(is_old);
+            && self.find_queued_us(&[BuildRole::Claiming, BuildRole::Needed, BuildRole::Backup]).is_some_and(is_old);
         if has_backlog || self.is_deferring(now_us) && quorum_excess_us >= MIN_BACKLOG_DELAY_US {
             self.extend_deferral(now_us + DEFERRAL_HOLD_US);
         }
@@ -129,7 +131,7 @@ impl BuildQueue {
     /// Returns how long the next needed build has waited, unless it waits only for a full batch.
     pub fn get_delay_us(&self, now_us: u64) -> u64 {
         let is_due = || self.find_batch_time_us().is_some_and(|time_us| time_us <= now_us);
-        self.find_queued_us(&[BuildRole::Needed])
+        self.find_queued_us(&[BuildRole::Claiming, BuildRole::Needed])
             .filter(|_| is_due())
             .map_or(0, |queued_us| now_us.saturating_sub(queued_us))
     }

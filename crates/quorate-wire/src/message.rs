@@ -1,6 +1,7 @@
 //! Messages between the shards of different executors.
 
 mod batch;
+mod packed_claims;
 
 use quorate_rules::{
     ClaimNumber, Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest, ViewId,

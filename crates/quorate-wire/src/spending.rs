@@ -32,23 +32,40 @@ impl ClaimedRange {
 /// The units with which an issuer proposes to pay a charge.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
-    /// Above that of every claim of the intent that the issuer knew.
-    pub attempt: u8,
+    /// Its attempt is above that of every claim of the intent that the issuer knew.
+    pub number: ClaimNumber,
     pub period_start_s: u64,
     /// Sorted, disjoint and not empty.
     pub ranges: SmallVec<[ClaimedRange; 4]>,
+}
+
+fn iter_words(ranges: &[ClaimedRange]) -> impl Iterator<Item = [u8; 8]> {
+    ranges.iter().flat_map(|range| [range.cap.0, range.start, range.length]).map(u64::to_le_bytes)
+}
+
+fn compute_number(attempt: u8, period_start_s: u64, words: &[[u8; 8]]) -> ClaimNumber {
+    ClaimNumber::new(attempt, xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), period_start_s))
 }
 
 impl Claim {
     /// With this many ranges a claim still fits a fragmented packet.
     pub const MAX_RANGE_COUNT: usize = 256;
 
-    pub fn compute_number(&self) -> ClaimNumber {
-        let mut words = SmallVec::<[[u8; 8]; 24]>::new();
-        words.extend(
-            self.ranges.iter().flat_map(|range| [range.cap.0, range.start, range.length]).map(u64::to_le_bytes),
-        );
-        ClaimNumber::new(self.attempt, xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), self.period_start_s))
+    pub fn new(attempt: u8, period_start_s: u64, ranges: SmallVec<[ClaimedRange; 4]>) -> Self {
+        let words: SmallVec<[_; 24]> = iter_words(&ranges).collect();
+        Self { number: compute_number(attempt, period_start_s, &words), period_start_s, ranges }
+    }
+
+    /// Gives the `claims` of a batch's members, whose versions are `checks`, one number.
+    pub fn share_number(claims: &mut [Self], checks: impl Iterator<Item = VoteCheck>) {
+        let Some(&Self { number, period_start_s, .. }) = claims.first() else { return };
+        let mut words = Vec::with_capacity(14 * claims.len());
+        for (claim, check) in claims.iter().zip(checks) {
+            words.extend([check.to_bytes(), (claim.ranges.len() as u64).to_le_bytes()]);
+            words.extend(iter_words(&claim.ranges));
+        }
+        let number = compute_number(number.get_attempt(), period_start_s, &words);
+        claims.iter_mut().for_each(|claim| claim.number = number);
     }
 
     pub fn iter_ranges(&self) -> impl Iterator<Item = (AccountId, Range<u64>)> {

@@ -12,4 +12,8 @@ impl VoteCheck {
     pub fn new(version: &Version) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64_with_seed(&version.digest.0, version.request_hash.0).to_le_bytes())
     }
+
+    pub(crate) fn to_bytes(self) -> [u8; 8] {
+        self.0
+    }
 }

@@ -95,7 +95,7 @@ async fn send_state<H: Host>(
     for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
         stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
     }
-    stream.send_frame(CatchUpFrame::Spending(host.export_spending_state())).await?;
+    stream.send_frame(CatchUpFrame::Spending(host.export_spending_state().await)).await?;
     Ok(reply)
 }
 

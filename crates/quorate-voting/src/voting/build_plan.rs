@@ -29,7 +29,7 @@ pub struct BuildPlan {
 impl BuildPlan {
     /// Puts the intent in the build queue if a request waits for a build that can still be useful.
     pub fn queue_builds(&mut self, context: &mut Context, candidates: &Candidates, has_votes: bool) {
-        if self.queued_role == Some(BuildRole::Needed) || !candidates.needs_build() {
+        if self.queued_role >= Some(BuildRole::Needed) || !candidates.needs_build() {
             return;
         }
         let role = choose_build_role(context, candidates);
@@ -43,10 +43,7 @@ impl BuildPlan {
         let mut due_us = compute_last_build_us(context, candidates, false).min(context.now_us + MAX_BUILD_SLACK_US);
         if role == BuildRole::Backup {
             due_us += context.shared.cluster.max_round_trip_us / 2 + BACKUP_MARGIN_US;
-        } else if candidates.as_slice()[0].sender == context.shared.cluster.get_own_index()
-            && context.queries.get_spending().has_had_caps()
-        {
-            // Every vote waits for the ingress's claim, which needs its build.
+        } else if role == BuildRole::Claiming {
             due_us = due_us.saturating_sub(context.shared.cluster.max_round_trip_us / 2);
         }
         let (member_count, deadline_us) = (context.header.count_members(), context.get_deadline_us());
@@ -64,7 +61,7 @@ impl BuildPlan {
     pub fn leave_queue(&mut self, context: &mut Context, candidates: &Candidates, has_votes: bool) -> bool {
         let Some(role) = self.queued_role.take() else { return false };
         context.now_us <= compute_last_build_us(context, candidates, has_votes)
-            && (role == BuildRole::Needed || !self.defer_build(context, candidates, has_votes))
+            && (role >= BuildRole::Needed || !self.defer_build(context, candidates, has_votes))
     }
 
     /// Returns whether a backup build waits, and then sets the timer of its review.
@@ -102,7 +99,11 @@ fn compute_last_build_us(context: &Context, candidates: &Candidates, has_votes: 
 /// Returns whether this executor is in the nearest healthy quorum of the ingress, or may have to break a tie.
 fn choose_build_role(context: &Context, candidates: &Candidates) -> BuildRole {
     let view = &context.shared.view;
+    let own_index = context.shared.cluster.get_own_index();
     match candidates.as_slice() {
+        [candidate] if candidate.sender == own_index && context.queries.get_spending().has_had_caps() => {
+            BuildRole::Claiming
+        }
         [candidate] if has_nearer_quorum(context, candidate.sender, view.suspected, view.inactive) => BuildRole::Backup,
         _ => BuildRole::Needed,
     }

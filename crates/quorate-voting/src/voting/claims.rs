@@ -85,7 +85,7 @@ pub struct Claims {
 impl Claims {
     /// Returns whether the claim is new.
     fn add_proposal(&mut self, check: VoteCheck, claim: &Claim) -> bool {
-        let number = claim.compute_number();
+        let number = claim.number;
         let range_count: usize = self.proposals.iter().map(|known| known.claim.ranges.len()).sum();
         let is_new = self.proposals.len() < MAX_CLAIM_COUNT
             && range_count + claim.ranges.len() <= MAX_TOTAL_RANGE_COUNT
@@ -134,7 +134,8 @@ impl Claims {
         records: &mut Records,
         build: Build,
     ) -> bool {
-        let attempt = self.proposals.iter().map(|known| known.claim.attempt.saturating_add(1)).max().unwrap_or(0);
+        let attempt =
+            self.proposals.iter().map(|known| known.number.get_attempt().saturating_add(1)).max().unwrap_or(0);
         let earlier =
             self.proposals.iter().filter(|known| known.check != build.check || known.is_reserved != Some(true));
         let earlier = earlier.map(|known| &known.claim);
@@ -403,7 +404,8 @@ impl Voting {
         if !context.is_open() || self.records.get_tally().get_closed().contains(own_index) {
             return context.header.timers.stop(Timer::Claim);
         }
-        for proposal in self.claims.proposals.iter().filter(|proposal| proposal.is_reserved.is_none()) {
+        let is_built = self.candidates.as_slice().iter().any(|candidate| candidate.get_transaction().is_some());
+        for proposal in self.claims.proposals.iter().filter(|proposal| is_built && proposal.is_reserved.is_none()) {
             if context.header.batch.as_deref().is_some_and(batch::has_unknown_cap) && context.try_dissolve_batch() {
                 return;
             }

@@ -30,13 +30,12 @@ pub enum BatchMessage {
         tie_breaker: TieBreaker,
         members: Vec<Request>,
     },
-    /// `claims` is empty, or has one number per member.
     CompactVotes {
         round: u8,
         follows_skips: bool,
         excluded: ExecutorSet,
         members: Vec<(KeyPrefix, VoteCheck)>,
-        claims: Vec<ClaimNumber>,
+        claim: Option<ClaimNumber>,
     },
     /// Each member's tag replaces that of `report`.
     CompactOutcomes {
@@ -54,6 +53,7 @@ pub enum BatchMessage {
         kind: IntentKind,
         deadline_ms: u64,
         is_issuer: bool,
+        #[serde(with = "super::packed_claims")]
         members: Vec<(IntentKey, VoteCheck, Claim)>,
     },
     NoClaims {
@@ -92,9 +92,9 @@ impl BatchMessage {
     /// Returns the version and the claim that the message names for a member.
     pub fn get_binding(&self, position: usize) -> MemberBinding<VoteCheck> {
         let (version, claim) = match self {
-            Self::CompactVotes { members, claims, .. } => (members[position].1, claims.get(position).copied()),
+            Self::CompactVotes { members, claim, .. } => (members[position].1, *claim),
             Self::CompactOutcomes { members, .. } => (members[position].1, None),
-            Self::Claims { members, .. } => (members[position].1, Some(members[position].2.compute_number())),
+            Self::Claims { members, .. } => (members[position].1, Some(members[position].2.number)),
             Self::Requests { .. }
             | Self::SendNotices { .. }
             | Self::OutcomeAcknowledgements { .. }
@@ -109,8 +109,8 @@ impl BatchMessage {
             Self::Requests { is_ingress, ref members, .. } => {
                 Message::Request { request: members[position].clone(), is_ingress }
             }
-            Self::CompactVotes { round, follows_skips, excluded, ref members, ref claims } => {
-                let ((prefix, check), claim) = (members[position], claims.get(position).copied());
+            Self::CompactVotes { round, follows_skips, excluded, ref members, claim } => {
+                let (prefix, check) = members[position];
                 Message::CompactVote { prefix, check, round, follows_skips, excluded, claim }
             }
             Self::CompactOutcomes { report, ref members } => {
@@ -145,9 +145,8 @@ impl BatchMessage {
             Self::Requests { is_ingress, tie_breaker, ref mut members } => {
                 Self::Requests { is_ingress, tie_breaker, members: moved.extract_elements(members) }
             }
-            Self::CompactVotes { round, follows_skips, excluded, ref mut members, ref mut claims } => {
-                let (members, claims) = (moved.extract_elements(members), moved.extract_elements(claims));
-                Self::CompactVotes { round, follows_skips, excluded, members, claims }
+            Self::CompactVotes { round, follows_skips, excluded, ref mut members, claim } => {
+                Self::CompactVotes { round, follows_skips, excluded, members: moved.extract_elements(members), claim }
             }
             Self::CompactOutcomes { report, ref mut members } => {
                 Self::CompactOutcomes { report, members: moved.extract_elements(members) }
@@ -174,9 +173,6 @@ impl BatchMessage {
             Self::Requests { members, .. } => members
                 .iter()
                 .try_for_each(|request| check_range("body_bytes", request.body.len(), Request::MAX_BODY_BYTES)),
-            Self::CompactVotes { claims, .. } if ![0, member_count].contains(&claims.len()) => {
-                Err(DecodeError::OutOfRange { field: "claim_count", value: claims.len() })
-            }
             Self::Claims { members, .. } => members.iter().try_for_each(|(.., claim)| claim.validate()),
             _ => Ok(()),
         }

@@ -1,7 +1,12 @@
 use proptest::prelude::*;
 use quorate_rules::{Incarnation, Incarnations, IntentKind, MAX_ROUND_COUNT, Record};
-use quorate_types::{ActionHash, ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason, Request, Signature};
-use quorate_wire::{DecodeError, Frame, HeaderCodec, IntentTerms, LogRecord, Message, decode_frame};
+use quorate_types::{
+    ActionHash, CapId, ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason, Request, Signature,
+};
+use quorate_wire::{
+    BatchMessage, Claim, ClaimedRange, DecodeError, Frame, HeaderCodec, IntentTerms, LogRecord, Message, VoteCheck,
+    decode_frame,
+};
 
 use crate::golden_vectors::{encode_frame, list_frames};
 use crate::strategies::*;
@@ -130,4 +135,45 @@ fn incarnations_are_ordered_by_slot_before_counter() {
     received.0[1] = Incarnation { slot: 9, counter: 9, nonce: 0 };
     assert_eq!(known.merge(&received), ExecutorSet::from_index(0));
     assert!(known.is_current(0, received.0[0]) && !known.is_current(1, received.0[1]));
+}
+
+/// Returns the claims of members that each take `lengths` of two caps, one after another.
+fn create_batch_claims(lengths: &[[u64; 2]], first_check: u8) -> Vec<(IntentKey, VoteCheck, Claim)> {
+    let mut starts = [1 << 40, 1 << 50];
+    let create_claim = |lengths: &[u64; 2]| {
+        let create_range = |index: usize| {
+            starts[index] += lengths[index];
+            ClaimedRange { cap: CapId(index as u64), start: starts[index] - lengths[index], length: lengths[index] }
+        };
+        Claim::new(0, 1_800_000_000, (0..2).filter(|&index| lengths[index] > 0).map(create_range).collect())
+    };
+    let mut claims = Vec::from_iter(lengths.iter().map(create_claim));
+    let checks = (first_check..).map(|byte| quorate_wire::decode_value::<VoteCheck>(&mut &[byte; 8][..]).unwrap());
+    Claim::share_number(&mut claims, checks.clone());
+    checks.zip(claims).map(|(check, claim)| (IntentKey([1; 16]), check, claim)).collect()
+}
+
+#[test]
+fn claims_of_a_batch_take_31_bytes_per_member_and_keep_their_ranges_after_a_split() {
+    let encode_members = |members| {
+        let batch = BatchMessage::Claims { kind: IntentKind::Ordinary, deadline_ms: 0, is_issuer: true, members };
+        let frame = Frame::Message(Message::Batch(batch));
+        let bytes = encode_frame(&frame);
+        assert_eq!(decode_frame(&mut &bytes[..], 5), Ok(frame));
+        bytes.len()
+    };
+    let [short, long] =
+        [1, 32].map(|member_count| encode_members(create_batch_claims(&vec![[5_000; 2]; member_count], 0)));
+    assert_eq!(long - short, 31 * 31);
+    encode_members(create_batch_claims(&[[5, 0], [7, 1], [0, 2], [1, 1], [3, 0]], 0).into_iter().step_by(2).collect());
+}
+
+#[test]
+fn number_of_a_batch_differs_if_any_member_gets_other_units() {
+    let compute_number = |lengths: [u64; 2], first_check| {
+        create_batch_claims(&lengths.map(|length| [length, 0]), first_check)[0].2.number
+    };
+    let numbers =
+        [([1, 2], 0), ([2, 1], 0), ([1, 2], 1)].map(|(lengths, first_check)| compute_number(lengths, first_check));
+    assert_eq!(std::collections::BTreeSet::from(numbers).len(), 3);
 }

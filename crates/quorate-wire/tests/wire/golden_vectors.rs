@@ -113,7 +113,7 @@ fn create_summary() -> RequestSummary {
 }
 
 fn create_claim() -> Claim {
-    Claim { attempt: 1, period_start_s: 18, ranges: [ClaimedRange { cap: CapId(1), start: 20, length: 19 }][..].into() }
+    Claim::new(1, 18, [ClaimedRange { cap: CapId(1), start: 20, length: 19 }][..].into())
 }
 
 fn create_spent_units() -> SpentUnits {
@@ -125,7 +125,7 @@ fn create_spent_units() -> SpentUnits {
 pub fn list_frames() -> Vec<Frame> {
     let (key, prefix, check) = (KEY, KEY.to_prefix(), VoteCheck::new(&create_version(1)));
     let (author, record) = (Some((3, INCARNATION)), Box::new(create_record()));
-    let number = create_claim().compute_number();
+    let number = create_claim().number;
     let messages = [
         Message::Request { request: create_request(), is_ingress: true },
         Message::CompactVote {
@@ -148,7 +148,7 @@ pub fn list_frames() -> Vec<Frame> {
             },
         },
         Message::OutcomeAcknowledgement { head: key.into() },
-        Message::Record { terms: TERMS, author, record, claims: vec![(check, create_claim().compute_number())] },
+        Message::Record { terms: TERMS, author, record, claims: vec![(check, create_claim().number)] },
         Message::Outcome { outcome: Box::new(create_outcome()), is_synced: true, is_ingress: false },
         Message::Query { key, needs_records: true, is_ingress: false, query_id: 7 },
         Message::PrefixQuery { prefix },

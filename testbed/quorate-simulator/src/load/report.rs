@@ -62,6 +62,8 @@ pub struct LoadReport {
     /// With hedges and retries.
     pub calls_per_intent: f64,
     pub signers_per_intent: f64,
+    /// Among the intents with a reserved claim.
+    pub claims_per_intent: f64,
     /// The CPU time of all executors' shards, at full scale.
     pub shard_us_per_landing: f64,
     pub violations: Vec<Violation>,
@@ -80,6 +82,8 @@ impl LoadReport {
             vec![vec![Figures::default(); workload.get_region_count()]; workload.duration_s.ceil() as usize];
         let (window_us, mut intent_count, mut copy_count) = (u64::from(workload.load.window_ms) * MS, 0, 0);
         let mut missed_times_us = Vec::new();
+        let claim_counts = history.intents.values().map(|intent| intent.reserved_claims.len());
+        let claim_counts = Vec::from_iter(claim_counts.filter(|&count| count > 0));
         for (key, intent) in &history.intents {
             let first = &intent.calls[0];
             let Some(time_us) = first.started_us.checked_sub(origin_us) else { continue };
@@ -104,6 +108,7 @@ impl LoadReport {
             inter_region_bytes_per_intent: history.work.inter_region_bytes / intent_count.max(1),
             calls_per_intent: history.work.call_count as f64 / intent_count as f64,
             signers_per_intent: history.work.signature_count as f64 / intent_count as f64,
+            claims_per_intent: claim_counts.iter().sum::<usize>() as f64 / claim_counts.len().max(1) as f64,
             shard_us_per_landing: history.work.shard_ns as f64 * scale / 1e3 / landed_count as f64,
             ledger_copies_per_intent: copy_count as f64 / intent_count as f64,
             violations: check_history(history),
@@ -154,13 +159,14 @@ impl fmt::Display for LoadReport {
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "{violation}"))?;
         write!(
             formatter,
-            "{} worst_p99_ms={}\nper intent: inter_region_bytes={} ledger_copies={:.2} calls={:.2} signers={:.2}; shard_us_per_landing={:.0} violation_count={}",
+            "{} worst_p99_ms={}\nper intent: inter_region_bytes={} ledger_copies={:.2} calls={:.2} signers={:.2} claims={:.2}; shard_us_per_landing={:.0} violation_count={}",
             self.sum_figures(),
             self.find_worst_p99_us() / MS,
             self.inter_region_bytes_per_intent,
             self.ledger_copies_per_intent,
             self.calls_per_intent,
             self.signers_per_intent,
+            self.claims_per_intent,
             self.shard_us_per_landing,
             self.violations.len()
         )

@@ -230,6 +230,32 @@ fn ample_cap_adds_no_latency_with_any_single_fault() {
     }
 }
 
+/// E lacks the pinned slot, as an executor with a backlog lacks its build. The peers' reports would take a second.
+#[test]
+fn executor_that_has_not_built_a_landing_takes_its_charge_and_its_units_from_the_claim() {
+    let mut world = start_capped_world(create_settings(), 1_000);
+    world.apply_fault(FaultKind::FeedLag { delay_us: 10 * SECOND }.with_targets([E]));
+    world.run_for(2 * SECOND);
+    for index in 0..3 {
+        world.fire_trigger(&create_capped_trigger(&world, 1 + index as u64, A));
+        assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).len() > index));
+        let [own, other] = [E, A].map(|executor| world.list_outcomes(executor).remove(index));
+        assert_eq!((own.is_provisional, own.details.charge), (false, other.details.charge));
+        let usage = world.list_cap_usage().remove(E);
+        assert_eq!(usage.spent + usage.reserved, sum_transfers(&world));
+    }
+    finish_run(&mut world);
+}
+
+#[test]
+fn stall_of_the_ingress_causes_no_rival_claim() {
+    let mut world = start_capped_world(Settings::from_built_in(1, "global"), 1_000);
+    world.apply_fault(FaultKind::SlowBuild { delay_us: 30 * MS }.with_targets([A]));
+    let call = world.fire_trigger(&create_capped_trigger(&world, 1, A));
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    assert_eq!(world.get_history().intents[&call.key].reserved_claims.len(), 1);
+}
+
 #[test]
 fn redundant_bots_use_the_units_of_one_claim_per_intent() {
     for (seed, ingresses) in (0..).zip([[A, C], [A, B], [A, E], [C, E], [B, D]]) {

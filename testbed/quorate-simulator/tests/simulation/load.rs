@@ -197,3 +197,14 @@ fn gradual_rise_of_a_delay_rejects_nothing_that_can_land() {
     let report = run_timeline("global", 6, &format!("{load}{steps}"));
     assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
 }
+
+#[test]
+fn overload_with_caps_lands_nearly_as_much_and_claims_each_intent_once() {
+    let [plain, capped] = [false, true].map(|has_caps| {
+        let phases = "[[phase]]\nrate = 40000\n[[phase]]\nstart_s = 1\nrate = 200000";
+        run_scaled_timeline(0.1, "global", 4, &format!("has_caps = {has_caps}\n{phases}"))
+    });
+    let [plain_count, capped_count] = [&plain, &capped].map(|report| report.sum_figures().get_landed_count());
+    assert!(capped_count * 100 >= plain_count * 85, "{plain}\n{capped}");
+    assert!(capped.claims_per_intent < 1.05, "{capped}");
+}

@@ -7,7 +7,7 @@ use quorate_wire::{Claim, Message, VoteCheck};
 use smallvec::SmallVec;
 
 use super::{Build, Claims, Step, Wait};
-use crate::batch::{Batch, OpenMember};
+use crate::batch::{Batch, MemberName, OpenMember};
 use crate::context::Context;
 use crate::voting::records::Records;
 
@@ -64,13 +64,14 @@ impl Claims {
             return;
         };
         let charges: SmallVec<[_; MAX_MEMBER_COUNT]> = batch.open.iter().map(get_charge).collect();
-        let Some(claims) = lock.get_accounts().issue_batch_claims(&charges, build.transaction.expiry_slot) else {
+        let Some(mut claims) = lock.get_accounts().issue_batch_claims(&charges, build.transaction.expiry_slot) else {
             return;
         };
         drop(charges);
+        Claim::share_number(&mut claims, batch.names.iter().map(MemberName::get_check));
         let (check, claim) = (build.check, Box::new(claims[0].clone()));
         for ((name, member), claim) in batch.names.iter_mut().zip(&mut batch.open).zip(claims) {
-            (name.binding.claim, member.claim) = (Some(claim.compute_number()), Some(claim));
+            (name.binding.claim, member.claim) = (Some(claim.number), Some(claim));
         }
         self.add_proposal(check, &claim);
         context.broadcast_message(Message::Claim { terms: context.header.get_terms(), check, claim, is_issuer: true });
