@@ -126,10 +126,10 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     cpu_plan.iter().for_each(|plan| eprintln!("CPUs: {plan}"));
     let cluster = LocalCluster::start(cluster_options)?;
     if let Some(plan) = cpu_plan {
-        set_background_cpus(plan.ledger.clone());
+        set_background_cpus(plan.background.clone());
         set_process_cpus(plan.bots.clone())?;
         // The threads that watch the run start from this one.
-        plan.ledger.confine_thread()?;
+        plan.background.confine_thread()?;
     }
     wait_until_ready(&cluster, READY_TIMEOUT, &is_cancelled)?;
 

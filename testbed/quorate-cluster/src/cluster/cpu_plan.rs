@@ -1,35 +1,42 @@
 //! The division of one machine's CPUs among the processes of a local cluster and its bots.
 //!
 //! Each process has a load, which `journal/cpu-plan.md` derives, and each CPU goes to the process that is busiest without
-//! it. The testbed's loads include a reserve, because a testbed that falls behind hides what the executors can do.
+//! it. The bots get theirs first, because bots that fall behind hide what the executors can do.
 
 use itertools::Itertools;
 use quorate_config::Topology;
 use quorate_scheduling::CpuList;
 
 /// CPU time in microseconds per intent, for a process that is busy enough to work in batches.
-const WORKER_US: f64 = 11.0;
-/// What an executor adds for an intent that it builds and signs.
-const BUILD_US: f64 = 22.0;
-/// It includes the background work of all processes.
-const LEDGER_US: f64 = 13.0;
+const WORKER_US: f64 = 6.0;
+/// What an executor adds for an intent that it builds and signs, singly and in eight lanes.
+const BUILD_US: f64 = 30.0;
+const BATCH_BUILD_US: f64 = 15.0;
+/// An executor outside the nearest quorums still builds about this share of the intents.
+const MIN_BUILD_SHARE: f64 = 0.3;
+/// With `LEDGER_BASE_LOAD`, it includes a part of the background work of all processes.
+const LEDGER_US: f64 = 3.5;
 const EMULATOR_US: f64 = 5.0;
-const BOT_US: f64 = 18.0;
+const BOT_US: f64 = 7.0;
 const GATEWAY_US: f64 = 4.0;
 /// What a trigger adds in its bot and in its gateway if it has messages of its own.
-const BOT_MESSAGE_US: f64 = 24.0;
+const BOT_MESSAGE_US: f64 = 60.0;
 const GATEWAY_MESSAGE_US: f64 = 45.0;
 /// With this many bots, half of the triggers have messages of their own.
 const HALF_BATCHED_BOT_COUNT: f64 = 300.0;
-/// The CPUs that the bots and the emulator spend on partial packets at any high rate.
-const BOT_BASE_LOAD: f64 = 0.4;
+/// The CPUs that the testbed spends on wake-ups, syncs and partial packets at any high rate.
+const BOT_BASE_LOAD: f64 = 0.75;
+const LEDGER_BASE_LOAD: f64 = 0.5;
 const EMULATOR_BASE_LOAD: f64 = 0.8;
-/// What each bot's connections to other regions add to the emulator's.
+/// What the pings and the slots on each bot's connections add.
+const BOT_LOAD_PER_BOT: f64 = 0.0005;
 const EMULATOR_LOAD_PER_BOT: f64 = 0.0003;
+/// The bots get at most this share of the CPUs ahead of the executors.
+const MAX_BOT_CPU_SHARE: f64 = 0.25;
 /// The share of a CPU that an executor spends on its log, receipts and feed.
 const LOG_LOAD: f64 = 0.2;
 /// A process that is less busy than this gains nothing from another CPU.
-const MIN_UTILIZATION: f64 = 0.35;
+const MIN_UTILIZATION: f64 = 0.37;
 /// The same for the bots and the emulator in a run without faults. They start a thread per CPU, and each thread spends
 /// 0.3 CPUs on its wake-ups.
 const MIN_THREAD_UTILIZATION: f64 = 0.65;
@@ -48,6 +55,8 @@ pub struct PlannedLoad<'a> {
     pub burst_rate: f64,
     /// Faults add resends in the bots, and make the emulator send each datagram by itself.
     pub has_faults: bool,
+    /// Whether the executors sign in eight lanes.
+    pub has_batch_signer: bool,
 }
 
 impl PlannedLoad<'_> {
@@ -62,7 +71,7 @@ impl PlannedLoad<'_> {
             let open_count = topology.get_quorum_size().saturating_sub(nearer_count).min(tied_count);
             region_share * open_count as f64 / tied_count as f64
         };
-        self.region_shares.iter().enumerate().map(compute_share).sum()
+        self.region_shares.iter().enumerate().map(compute_share).sum::<f64>().max(MIN_BUILD_SHARE)
     }
 
     fn compute_unbatched_share(self) -> f64 {
@@ -80,18 +89,20 @@ impl PlannedLoad<'_> {
     /// Returns the CPUs that each executor's workers, the emulator, the bots and the ledger would keep busy.
     fn list_loads(self) -> Vec<f64> {
         let (bot_count, burst_rate) = (self.bot_count as f64, self.burst_rate.max(MIN_RATE));
-        // Queues absorb a part of a burst. The bots and the emulator must keep up with all of it.
+        // Queues absorb a part of a burst. The bots and the emulator must keep up with all of it, but in fewer messages.
         let queued_rate = burst_rate.midpoint(self.rate.max(MIN_RATE));
-        let bot_us = BOT_US + BOT_MESSAGE_US * self.compute_unbatched_share();
+        let bot_load = (burst_rate * BOT_US + queued_rate * BOT_MESSAGE_US * self.compute_unbatched_share()) / 1e6;
         let compute_worker_load = |executor| {
-            let build_rate = (queued_rate * self.compute_build_share(executor)).max(MIN_RATE);
-            (queued_rate * WORKER_US + build_rate * BUILD_US) / 1e6
+            let build_rate = queued_rate * self.compute_build_share(executor);
+            let build_us = if self.has_batch_signer { BATCH_BUILD_US } else { BUILD_US };
+            // At a low rate, the batches that make eight lanes cheap do not fill.
+            (queued_rate * WORKER_US + (build_rate * build_us).max(MIN_RATE * BUILD_US)) / 1e6
         };
         let mut loads = (0..self.topology.get_executor_count()).map(compute_worker_load).collect_vec();
         loads.extend([
             EMULATOR_BASE_LOAD + EMULATOR_LOAD_PER_BOT * bot_count + burst_rate * EMULATOR_US / 1e6,
-            BOT_BASE_LOAD + burst_rate * bot_us / 1e6,
-            queued_rate * LEDGER_US / 1e6,
+            BOT_BASE_LOAD + BOT_LOAD_PER_BOT * bot_count + bot_load,
+            LEDGER_BASE_LOAD + queued_rate * LEDGER_US / 1e6,
         ]);
         loads
     }
@@ -104,8 +115,10 @@ pub struct CpuPlan {
     pub emulator: CpuList,
     pub bots: CpuList,
     /// The ledger's delays do not count toward the latency, so it gets the last CPU, which takes the disk's interrupts.
-    /// The background work of every process runs here too, at a low priority.
     pub ledger: CpuList,
+    /// Where the background work of every process runs, at a low priority: on the ledger's CPUs, and also on the
+    /// emulator's if the ledger has only one.
+    pub background: CpuList,
 }
 
 impl CpuPlan {
@@ -116,7 +129,12 @@ impl CpuPlan {
         let (loads, mut counts) = (load.list_loads(), min_loads.iter().map(|load| load.ceil() as usize).collect_vec());
         let io_counts = (0..executor_count).map(|executor| load.count_io_cpus(executor)).collect_vec();
         let limits_threads = |index| !load.has_faults && (executor_count..executor_count + 2).contains(&index);
-        for _ in 0..cpus.0.len().checked_sub(counts.iter().chain(&io_counts).sum())? {
+        let spare_count = cpus.0.len().checked_sub(counts.iter().chain(&io_counts).sum())?;
+        let bots_index = executor_count + 1;
+        let bot_cpu_count = loads[bots_index].min(cpus.0.len() as f64 * MAX_BOT_CPU_SHARE).ceil() as usize;
+        let added_count = bot_cpu_count.saturating_sub(counts[bots_index]).min(spare_count);
+        counts[bots_index] += added_count;
+        for _ in added_count..spare_count {
             let utilizations = loads.iter().zip(&counts).map(|(load, count)| load / *count as f64).enumerate();
             let candidates = utilizations.filter(|&(index, utilization)| {
                 utilization > if limits_threads(index) { MIN_THREAD_UTILIZATION } else { MIN_UTILIZATION }
@@ -131,7 +149,9 @@ impl CpuPlan {
         let mut remaining = cpus.0.iter().copied();
         let mut executors = counts.iter().map(|&count| CpuList(remaining.by_ref().take(count).collect())).collect_vec();
         let (emulator, bots, ledger) = executors.drain(executor_count..).collect_tuple()?;
-        Some(Self { executors, shard_count, emulator, bots, ledger })
+        let shared_cpus = emulator.0.iter().filter(|_| ledger.0.len() == 1);
+        let background = CpuList(shared_cpus.chain(&ledger.0).copied().collect());
+        Some(Self { executors, shard_count, emulator, bots, ledger, background })
     }
 }
 
@@ -156,6 +176,7 @@ mod tests {
             rate,
             burst_rate: rate,
             has_faults: false,
+            has_batch_signer: false,
         };
         CpuPlan::choose(&CpuList((100..100 + cpu_count).collect()), load)
     }
@@ -165,6 +186,18 @@ mod tests {
         let [few_bots, many_bots] = [12, 900].map(|bot_count| choose_plan(32, bot_count, 70_000.0).unwrap());
         assert!(many_bots.bots.0.len() > few_bots.bots.0.len(), "few_bots={few_bots}, many_bots={many_bots}");
         assert_eq!(choose_plan(16, 12, 40_000.0), None);
+    }
+
+    #[test]
+    fn cascade_takes_cpus_from_the_ledger_but_not_from_the_bots() {
+        let plans = [40_000.0, 200_000.0, 500_000.0].map(|rate| choose_plan(32, 12, rate).unwrap());
+        let expected = [
+            "executors 5+5+5+5+5, emulator 2, bots 2, ledger 3",
+            "executors 6+6+5+5+4, emulator 2, bots 3, ledger 1",
+            "executors 6+6+4+4+3, emulator 2, bots 6, ledger 1",
+        ];
+        assert_eq!(plans.each_ref().map(CpuPlan::to_string), expected);
+        assert_eq!(plans.map(|plan| plan.background.0.len()), [3, 3, 3]);
     }
 
     #[test]

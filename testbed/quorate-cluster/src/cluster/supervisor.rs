@@ -164,7 +164,7 @@ impl Supervisor {
             command.arg(format!("--account-count={}", self.options.account_count));
         }
         if let Some(plan) = &self.options.cpu_plan {
-            command.args([format!("--cpus={}", plan.ledger), format!("--background-cpus={}", plan.ledger)]);
+            command.args([format!("--cpus={}", plan.ledger), format!("--background-cpus={}", plan.background)]);
         }
         command.args(&self.options.ledger_arguments).stdout(self.ledger.open_log()?);
         self.ledger.start(&self.launcher, command, &mut self.timeline)?;
@@ -189,7 +189,7 @@ impl Supervisor {
         let mut command = self.launcher.create_command(&executor.program);
         command.args(["executor", "--config"]).arg(self.directory.get_executor_config_path(&executor.config.name));
         command.args(self.options.cpu_plan.as_ref().map(|plan| format!("--cpus={}", plan.executors[index])));
-        command.args(self.options.cpu_plan.as_ref().map(|plan| format!("--background-cpus={}", plan.ledger)));
+        command.args(self.options.cpu_plan.as_ref().map(|plan| format!("--background-cpus={}", plan.background)));
         command.stdout(executor.process.open_log()?);
         if let Some(shim) = &executor.shim {
             shim.configure_command(&mut command);
