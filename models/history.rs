@@ -53,20 +53,24 @@ impl History {
     /// Returns the executor after a start from the peers in `source_mask`, if the rules permit that.
     fn complete_start(&self, state: &State, index: usize, source_mask: u8) -> Option<Executor> {
         let own = state[index];
-        let peers = Vec::from_iter((0..EXECUTOR_COUNT).filter(|peer| source_mask >> peer & 1 == 1).map(|peer| state[peer]));
+        let peers =
+            Vec::from_iter((0..EXECUTOR_COUNT).filter(|peer| source_mask >> peer & 1 == 1).map(|peer| state[peer]));
         let selects_outcome = !own.has_checkpoint && !own.has_gap;
-        let is_declined = selects_outcome && peers.iter().any(|peer| peer.has_gap) && !self.is_mutated("source_with_gap");
+        let is_declined =
+            selects_outcome && peers.iter().any(|peer| peer.has_gap) && !self.is_mutated("source_with_gap");
         let synced_count = peers.iter().chain([&own]).filter(|source| source.is_synced).count();
         let covers_refusals = synced_count >= QUORUM_SIZE || peers.iter().any(|peer| peer.is_active && peer.is_synced);
         let is_complete = !own.has_gap || self.is_mutated("synced_disk_with_gap");
-        (source_mask >> index & 1 == 0 && peers.len() + 1 >= QUORUM_SIZE && covers_refusals && !is_declined).then_some(Executor {
-            has_outcome: own.has_outcome || selects_outcome && peers.iter().any(|peer| peer.has_outcome),
-            is_disk_synced: own.is_disk_synced || is_complete,
-            is_stale: own.is_stale && own.has_gap,
-            is_active: true,
-            is_synced: true,
-            ..own
-        })
+        (source_mask >> index & 1 == 0 && peers.len() + 1 >= QUORUM_SIZE && covers_refusals && !is_declined).then_some(
+            Executor {
+                has_outcome: own.has_outcome || selects_outcome && peers.iter().any(|peer| peer.has_outcome),
+                is_disk_synced: own.is_disk_synced || is_complete,
+                is_stale: own.is_stale && own.has_gap,
+                is_active: true,
+                is_synced: true,
+                ..own
+            },
+        )
     }
 }
 
@@ -83,7 +87,9 @@ impl Model for History {
             is_active: true,
             ..Executor::default()
         };
-        (QUORUM_SIZE..=EXECUTOR_COUNT).map(|count| std::array::from_fn(|index| create_executor(index < count))).collect()
+        (QUORUM_SIZE..=EXECUTOR_COUNT)
+            .map(|count| std::array::from_fn(|index| create_executor(index < count)))
+            .collect()
     }
 
     fn visit_successors(&self, state: &State, visit: &mut dyn FnMut(Action, State)) {
@@ -95,7 +101,10 @@ impl Model for History {
                 visit(action, next);
             };
             let is_synced = own.is_disk_synced;
-            apply(Action::Restart(index), Executor { is_active: false, is_synced, has_gap: false, has_denial: false, ..own });
+            apply(
+                Action::Restart(index),
+                Executor { is_active: false, is_synced, has_gap: false, has_denial: false, ..own },
+            );
             apply(Action::Wipe(index), Executor::default());
             if stale_count + 1 < QUORUM_SIZE {
                 let stale = Executor { is_disk_synced: true, is_synced: true, is_stale: true, ..Executor::default() };
@@ -116,11 +125,17 @@ impl Model for History {
             for (peer, source) in state.iter().enumerate().filter(|&(peer, _)| own.has_gap && peer != index) {
                 let has_outcome = own.has_outcome || source.has_outcome;
                 if source.has_checkpoint || self.is_mutated("reply_without_checkpoint") {
-                    apply(Action::Ask { executor: index, peer }, Executor { has_outcome, has_denial: !has_outcome, ..own });
+                    apply(
+                        Action::Ask { executor: index, peer },
+                        Executor { has_outcome, has_denial: !has_outcome, ..own },
+                    );
                 }
                 if own.is_active && (source.has_checkpoint || self.is_mutated("copy_without_checkpoint")) {
                     let filled = Executor { has_outcome, has_checkpoint: true, is_disk_synced: true, ..own };
-                    apply(Action::FillGap { executor: index, peer }, Executor { has_gap: false, is_stale: false, ..filled });
+                    apply(
+                        Action::FillGap { executor: index, peer },
+                        Executor { has_gap: false, is_stale: false, ..filled },
+                    );
                 }
             }
         }

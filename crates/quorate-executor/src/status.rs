@@ -86,9 +86,9 @@ impl StatusSources<'_> {
 
     fn describe_recovery(&self) -> Option<String> {
         let names = self.config.topology.get_executor_names();
-        let wait = self.tracker.get_recovery_wait()?.describe(names);
+        let wait = self.tracker.get_recovery_wait().map(|wait| wait.describe(names));
         let Some(HistoryProgress { supplier, total_count, remaining_count }) = self.node.get_history_progress() else {
-            return Some(wait);
+            return wait;
         };
         let (copied_count, supplier) = (total_count - remaining_count, &names[supplier]);
         Some(format!("it has copied {copied_count} of about {total_count} outcomes from {supplier}"))

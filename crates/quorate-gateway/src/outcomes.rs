@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::cursor::OutcomeCursor;
 use crate::service::{Service, report_disk_error};
 use crate::tokens::Caller;
-use crate::validator::check_ready;
+use crate::validator::{check_history, check_ready};
 
 /// How often a reader at the end of the store looks for new outcomes.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -54,7 +54,7 @@ impl OutcomeReader {
         caller: Arc<Caller>,
         request: StreamOutcomesRequest,
     ) -> Result<Self, ApiError> {
-        check_ready(&service.get_engine_state())?;
+        check_history(&service.get_engine_state())?;
         let StreamOutcomesRequest { cursor, since_ms, until_ms, token } = request;
         let store = service.engine.get_outcome_store();
         let next_sequence = match cursor.as_deref().unwrap_or("earliest") {
@@ -173,7 +173,7 @@ impl Service {
         };
         let keys = intent_ids.into_iter().map(parse_id).chain(intent_keys.into_iter().map(parse_key));
         let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        check_ready(&self.get_engine_state())?;
+        check_history(&self.get_engine_state())?;
         let find = move |service: &Self| {
             let (store, names) = (service.engine.get_outcome_store(), service.update_names());
             let mut found = FoundOutcomes::default();

@@ -20,7 +20,7 @@ use crate::names::Names;
 use crate::server_state::StatePublisher;
 use crate::settings::GatewaySettings;
 use crate::tokens::{Caller, TokenTable};
-use crate::validator::{RequestValidator, SlotClock, check_ready};
+use crate::validator::{RequestValidator, SlotClock, check_history};
 
 /// Status, explanations and outcome pages may use this many threads at once.
 const MAX_BLOCKING_CALL_COUNT: usize = 4;
@@ -176,7 +176,7 @@ impl Service {
 
     pub async fn explain_intent(self: &Arc<Self>, caller: &Caller, intent_id: String) -> Result<Explanation, ApiError> {
         parse_intent_id(&intent_id)?;
-        check_ready(&self.get_engine_state())?;
+        check_history(&self.get_engine_state())?;
         let key = IntentKey::from_intent_id(&intent_id);
         let explain =
             move |service: &Self| Ok((service.engine.explain(key).map_err(report_disk_error)?, service.update_names()));

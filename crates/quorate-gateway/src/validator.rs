@@ -192,6 +192,13 @@ pub(crate) fn validate_label(intent: &Intent) -> Result<(), ApiError> {
     }
 }
 
+/// Permits a read of the store itself, in which an absent outcome counts as none.
+pub(crate) fn check_history(state: &NodeState) -> Result<(), ApiError> {
+    check_ready(state)?;
+    let message = "the executor is still copying the history; ask another executor";
+    if state.has_history_gap { Err(ErrorCode::Recovering.with_message(message)) } else { Ok(()) }
+}
+
 pub(crate) fn check_ready(state: &NodeState) -> Result<(), ApiError> {
     if state.is_ready { Ok(()) } else { Err(convert_rejection(Rejection::Recovering)) }
 }

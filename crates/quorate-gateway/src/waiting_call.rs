@@ -81,7 +81,8 @@ impl WaitingCall {
     }
 
     fn may_have_outcome(&self, service: &Service) -> bool {
-        service.engine.get_outcome_store().probe(self.key) != Probe::Absent
+        service.get_engine_state().has_history_gap
+            || service.engine.get_outcome_store().probe(self.key) != Probe::Absent
     }
 
     /// Converts the reply that ends the call.

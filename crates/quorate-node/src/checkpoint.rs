@@ -56,6 +56,7 @@ impl<D: Driver> Node<D> {
 
     /// Returns what the store will hold after its next sync.
     async fn create_coverage(&self) -> Coverage {
+        let was_filled = self.recovery.gap.is_filled();
         let positions = *self.recovery.positions.lock();
         let (followed, verified) = {
             let blocks = self.recovery.blocks.lock();
@@ -66,6 +67,8 @@ impl<D: Driver> Node<D> {
         // An inherited hash may stand for an outcome of any slot.
         if self.count_inherited_hashes() > 0 {
             Coverage::default()
+        } else if self.recovery.gap.get_end().is_some() && !was_filled {
+            Coverage { checkpoint: copied, ..Coverage::default() }
         } else {
             Coverage { followed, verified, checkpoint, positions }
         }

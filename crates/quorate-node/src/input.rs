@@ -135,6 +135,9 @@ pub enum RouterInput<W> {
         retention_watermark: Slot,
         reply: oneshot::Sender<()>,
     },
+    /// A look-up that a peer must answer.
+    GapLookup(IntentKey),
+    GapReply(ExecutorIndex, Box<quorate_wire::GapMessage>),
     CallTracker(TrackerCall),
     Command(OperatorCommand, oneshot::Sender<()>),
     /// A record of this cluster in a final block.

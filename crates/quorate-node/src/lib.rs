@@ -19,6 +19,7 @@ mod default_pin;
 mod documents;
 mod driver;
 mod epoch_records;
+mod gap_lookups;
 mod input;
 mod pin_gate;
 mod pin_reports;
@@ -52,6 +53,7 @@ pub use worker::{ShardLoad, ShardWorker};
 
 use self::admission::QuorumPath;
 use self::builds::SharedBacklog;
+use self::gap_lookups::GapJobs;
 use self::pin_gate::PinGate;
 use self::pin_reports::ReportedSlots;
 
@@ -72,6 +74,8 @@ pub struct NodeSettings {
     pub repair_batch_size: usize,
     /// A start or a join that lacks this many outcomes before a source's checkpoint copies them from one source.
     pub min_history_count: u64,
+    /// A start that lacks this many, and at least `min_history_count`, ends before it has them.
+    pub min_gap_count: u64,
     pub record_identity: RecordIdentity,
     /// Whether landings are answered only once [`Node::find_min_pin_slot`] covers them at every executor.
     pub has_pin_reports: bool,
@@ -89,6 +93,7 @@ impl NodeSettings {
             max_closed_count: 2_000_000,
             repair_batch_size: 65_536,
             min_history_count: 1 << 20,
+            min_gap_count: 1 << 20,
             record_identity: RecordIdentity::default(),
             has_pin_reports: false,
         }
@@ -128,6 +133,7 @@ pub struct Node<D> {
     /// See [`Node::get_checkpoint`].
     checkpoint: AtomicCell<BlockTime>,
     recovery: RecoveryState,
+    gap_jobs: GapJobs,
     spending: Arc<SpendingMeter>,
 }
 
@@ -167,7 +173,8 @@ impl<D: Driver> Node<D> {
             is_disk_complete: AtomicBool::new(replay.progress.is_complete),
             last_logged_slot: AtomicU64::new(Slot::MAX),
             checkpoint: AtomicCell::new(replay.progress.coverage.checkpoint),
-            recovery: RecoveryState::new(replay, settings.min_history_count),
+            recovery: RecoveryState::new(replay, settings.min_history_count, settings.min_gap_count),
+            gap_jobs: GapJobs::new(),
             spending,
         };
         node.restore_intents(&replay.unfinished);

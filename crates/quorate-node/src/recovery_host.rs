@@ -61,6 +61,9 @@ impl<D: Driver> Node<D> {
     /// Passes the result of a deferred look-up to the shard. The look-up of a damaged outcome is repeated later.
     pub fn complete_lookup(&self, key: IntentKey, stored: Result<Option<Outcome>, Damaged>) {
         let Ok(stored) = stored else { return self.recovery.blocked_lookups.lock().push(key) };
+        if stored.is_none() && self.get_gap_end_slot().is_some() {
+            return self.ask_peers(key);
+        }
         let shard_index = key.to_prefix().to_shard_index(self.settings.shard_count);
         self.driver.send_to_shard(shard_index, &mut vec![ShardInput::Lookup { key, stored: stored.map(Box::new) }]);
     }
@@ -138,6 +141,18 @@ impl<D: Driver> MembershipLink for Node<D> {
 
     async fn store_retention_watermark(&self, slot: Slot) {
         self.store_progress(None, slot).await;
+    }
+
+    async fn record_open_gap(&self) {
+        self.call_tracker(|tracker, _| tracker.record_open_gap()).await;
+    }
+
+    async fn record_filled_gap(&self, outcome_count: u64) {
+        self.call_tracker(move |tracker, _| {
+            tracker.raise_outcome_count(outcome_count);
+            tracker.record_filled_gap();
+        })
+        .await;
     }
 
     async fn inherit_damage(&self, hashes: Vec<u64>) {

@@ -12,10 +12,13 @@ use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_spending::SpendingReporter;
 use quorate_types::{Backoff, ExecutorIndex, ExecutorSet, Slot};
-use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, Message, NodeState, Reply, Ticket};
+use quorate_wire::{
+    CatchUpRequest, Delivery, Frame, GapMessage, HealthStatus, LogRecord, Message, NodeState, Reply, Ticket,
+};
 
 use crate::admission::PathMonitor;
 use crate::epoch_records::RecordSender;
+use crate::gap_lookups::GapQueries;
 use crate::input::OperatorCommand;
 use crate::pin_reports::PinReports;
 use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
@@ -57,6 +60,7 @@ pub struct FrameRouter<D: Driver, C> {
     path_monitor: PathMonitor,
     pin_reports: Option<PinReports<D::Waiter>>,
     record_sender: RecordSender,
+    gap_queries: GapQueries,
     spending_reporter: SpendingReporter,
     advanced_us: u64,
     /// The time of the last [`Task::ReportWait`] or of the start, and the number of reports.
@@ -82,6 +86,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             wait_reports: (node.driver.get_monotonic_us(), 0),
             path_monitor: PathMonitor::default(),
             record_sender: RecordSender::default(),
+            gap_queries: GapQueries::default(),
             spending_reporter: SpendingReporter::new(nonce),
             is_superseded: false,
             node,
@@ -173,6 +178,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.tracker.merge_epochs(&epochs);
                     self.apply_effects();
                 }
+                Frame::Gap(message) => self.handle_gap_message(sender, *message),
                 Frame::FeePayers(report) => self.tracker.handle_fee_payer_report(sender, &report),
                 Frame::Message(Message::Batch(batch)) => {
                     let mut rest = Some(batch);
@@ -189,11 +195,31 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         }
     }
 
+    fn handle_gap_message(&mut self, sender: ExecutorIndex, message: GapMessage) {
+        if let GapMessage::Reply { retention_watermark, .. } = message
+            && retention_watermark > self.node.view.load().retention_watermark
+        {
+            self.tracker.raise_retention_watermark(retention_watermark);
+            self.node.view.store(Arc::new(self.tracker.get_view()));
+        }
+        let mut batches = self.node.create_shard_batches();
+        self.gap_queries.handle_message(&self.node, sender, message, &mut batches);
+        // A full queue must not drop a look-up's result.
+        for (shard_index, batch) in batches.iter_mut().filter(|(_, batch)| !batch.is_empty()) {
+            self.node.driver.send_to_shard(shard_index, batch);
+        }
+    }
+
     /// Passes the packets' messages to the shards, drains `inputs`, and advances the tracker if that is due.
     /// Returns whether it was.
     pub fn finish_pass(&mut self, now_us: u64, inputs: &mut Vec<RouterInput<D::Waiter>>) -> bool {
         self.node.send_to_shards(&mut self.shard_batches);
         inputs.drain(..).for_each(|input| self.handle_input(now_us, input));
+        if !self.is_superseded {
+            self.gap_queries.send_queries(now_us, &self.node, &self.tracker, |receivers, query| {
+                self.channel.send_frame(now_us, receivers, &Frame::Gap(Box::new(query)), Delivery::LIVE);
+            });
+        }
         let is_due = now_us >= self.get_next_timeout_us().min(self.advanced_us + TRACKER_INTERVAL_US);
         if is_due {
             self.advance_pin_reports(now_us);
@@ -226,6 +252,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             }
             RouterInput::Reply(waiter, reply) => self.send_reply(now_us, waiter, reply),
             RouterInput::Event(..) => {}
+            RouterInput::GapLookup(key) => self.gap_queries.add_lookup(key),
+            RouterInput::GapReply(..) if self.is_superseded => {}
+            RouterInput::GapReply(peer, reply) => {
+                self.channel.send_frame(now_us, ExecutorSet::from_index(peer), &Frame::Gap(reply), Delivery::LIVE);
+            }
             RouterInput::AwaitedMembers { members, waited_us } => {
                 self.tracker.handle_awaited_members(now_us, members, waited_us)
             }
@@ -288,7 +319,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     /// It precedes the heartbeats, which echo the peers' newest ones beside this executor's report.
     fn advance_pin_reports(&mut self, now_us: u64) {
         let (Some(reports), node) = (&mut self.pin_reports, &self.node) else { return };
-        let last_slot = node.is_ready().then(|| node.driver.get_store_status().last_slot);
+        let gap_slot = node.get_gap_end_slot().map_or(0, |end_slot| end_slot - 1);
+        let last_slot = node.is_ready().then(|| node.driver.get_store_status().last_slot.max(gap_slot));
         node.reported_slots.store(Arc::new(reports.exchange_reports(now_us, last_slot, &mut self.tracker)));
         while let Some((waiter, reply)) = reports.pop_due_reply(now_us) {
             self.channel.send_reply(now_us, waiter, reply);
@@ -336,7 +368,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         }
         let (ledger, store) = (driver.get_ledger_status(), driver.get_store_status());
         node.feed_slot.store(ledger.newest_slot.unwrap_or(0), Ordering::Relaxed);
-        let disk_backlog_us = driver.get_log_backlog_us();
+        // A look-up at a peer delays a vote as a slow disk does.
+        let disk_backlog_us = driver.get_log_backlog_us() + self.gap_queries.delay_us;
         let local = LocalStatus {
             wall_offset_us: driver.measure_wall_offset_us(),
             newest_slot: ledger.newest_slot,
@@ -409,6 +442,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             checkpoint: self.node.get_checkpoint(),
             is_ready: self.node.is_ready(),
             has_cluster_time: view.has_cluster_time,
+            has_history_gap: self.node.get_gap_end_slot().is_some(),
             has_quorum,
             is_stopped: self.node.driver.is_stopped(),
             is_slow: cluster.find_quorum_delay_us(view.inactive).is_some()

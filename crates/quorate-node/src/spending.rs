@@ -126,8 +126,11 @@ impl<D: Driver> Node<D> {
                 sums.waiting_since = None;
                 continue;
             };
+            // The store lacks the landings of its gap, as it does those that the retention has dropped.
+            let gap_end_slot = self.get_gap_end_slot().unwrap_or(0);
             let is_read = self.read_landings(&mut sums.landings, &mut sequence, slots.0).await;
-            let (watermark, now_us) = (self.get_view().retention_watermark, self.driver.get_monotonic_us());
+            let (watermark, now_us) =
+                (self.get_view().retention_watermark.max(gap_end_slot), self.driver.get_monotonic_us());
             let advance_sums = move |meter: &SpendingMeter, accounts: &mut Accounts| {
                 sums.advance_accounts(accounts, slots, is_read, watermark, now_us);
                 accounts.publish_unsummed(&sums.landings);

@@ -72,7 +72,8 @@ impl HistoryCopy {
     pub(crate) fn record_progress(&mut self, now_us: u64, peer: ExecutorIndex, block: BlockTime, remaining_count: u64) {
         self.complete_block = self.complete_block.max(block);
         let Some(progress) = self.progress.as_mut().filter(|progress| progress.supplier == peer) else { return };
-        progress.remaining_count = remaining_count.min(progress.total_count);
+        progress.total_count = progress.total_count.max(remaining_count);
+        progress.remaining_count = remaining_count;
         if remaining_count == 0 {
             self.progress = None;
         } else if remaining_count + self.min_outcome_count / 16 < self.mark.1 {

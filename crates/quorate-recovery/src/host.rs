@@ -51,6 +51,12 @@ pub trait MembershipLink {
     /// Durably raises the retention watermark, and publishes it to the shards.
     fn store_retention_watermark(&self, slot: Slot) -> impl Future<Output = ()>;
 
+    /// Keeps the log from counting the start as complete, until [`Self::record_filled_gap`].
+    fn record_open_gap(&self) -> impl Future<Output = ()>;
+
+    /// The store has synced `outcome_count` outcomes, which include those of the gap.
+    fn record_filled_gap(&self, outcome_count: u64) -> impl Future<Output = ()>;
+
     /// Adds `hashes` to the inherited damage.
     fn inherit_damage(&self, hashes: Vec<u64>) -> impl Future<Output = ()>;
 

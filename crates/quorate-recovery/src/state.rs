@@ -9,7 +9,7 @@ use quorate_wire::{InheritedDamage, StorePosition};
 
 use crate::claims::Claims;
 use crate::logged_requests::LoggedRequests;
-use crate::{BlockProgress, HistoryCopy, Replay};
+use crate::{BlockProgress, HistoryCopy, HistoryGap, Replay};
 
 pub struct RecoveryState {
     pub blocks: Mutex<BlockProgress>,
@@ -30,14 +30,15 @@ pub struct RecoveryState {
     /// The provisional landings that the audit's last round has left undecided.
     pub undecided_landing_count: AtomicUsize,
     pub history: Mutex<HistoryCopy>,
+    pub gap: HistoryGap,
     pub(crate) claims: Mutex<Claims>,
     /// Where the next transfer of each peer's state resumes.
     pub positions: Mutex<[StorePosition; MAX_EXECUTOR_COUNT]>,
 }
 
 impl RecoveryState {
-    /// A history of `min_history_count` outcomes or more comes from one source.
-    pub fn new(replay: &Replay, min_history_count: u64) -> Self {
+    /// A history of `min_history_count` outcomes or more comes from one source, and one of `min_gap_count` after the start.
+    pub fn new(replay: &Replay, min_history_count: u64, min_gap_count: u64) -> Self {
         Self {
             blocks: Mutex::new(BlockProgress::new(replay.progress.coverage)),
             inherited_damage: RwLock::new(replay.progress.inherited_damage.clone()),
@@ -49,6 +50,7 @@ impl RecoveryState {
             repaired_keys: Mutex::default(),
             undecided_landing_count: AtomicUsize::default(),
             history: Mutex::new(HistoryCopy::new(min_history_count)),
+            gap: HistoryGap::new(min_gap_count),
             claims: Mutex::default(),
             positions: Mutex::new(replay.progress.coverage.positions),
         }
@@ -59,7 +61,7 @@ impl RecoveryState {
         Some(self.is_import_allowed.read().await).filter(|is_allowed| **is_allowed)
     }
 
-    /// Waits for the imports in progress. Afterwards only the shards add outcomes.
+    /// Waits for the imports in progress. Afterwards only the shards add outcomes, apart from those of the gap.
     pub async fn end_imports(&self) {
         *self.is_import_allowed.write().await = false;
         *self.logged_requests.lock() = LoggedRequests::default();

@@ -5,6 +5,7 @@ use std::io;
 use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter, Slot};
 use quorate_wire::{CatchUpReply, CatchUpRequest, Clock, Selection, Store};
 
+use crate::history_gap::try_open_gap;
 use crate::transfer::{Transfer, TransferCounts, TransferEnd, TransferResult};
 use crate::{CatchUpStream, Host};
 
@@ -20,23 +21,32 @@ pub async fn copy_state(
     sender: CatchUpRequest,
 ) -> io::Result<(CatchUpReply, TransferCounts)> {
     let (driver, state) = (host.get_driver(), host.get_recovery_state());
-    let was_ready = host.is_ready();
+    let (was_ready, mut has_offered) = (host.is_ready(), false);
     let TransferResult { reply, counts, .. } = loop {
         let (complete_block, is_supplier) = {
             let history = state.history.lock();
             (history.get_complete_block().max(host.get_checkpoint()), history.is_supplier(peer))
         };
+        let gap_end = state.gap.get_open_end();
         let selection = Selection::State {
-            filter: OutcomeFilter::from_slots(complete_block.slot..=Slot::MAX),
+            filter: OutcomeFilter::from_slots(complete_block.max(gap_end.unwrap_or_default()).slot..=Slot::MAX),
             verified_slot: state.blocks.lock().get_verified_block().slot,
             position: state.positions.lock()[peer],
-            is_supplier,
+            is_supplier: is_supplier || has_offered,
         };
         let result = Transfer::new(host, peer, selection).run_or_offer(stream, sender).await;
-        state.history.lock().release_supplier(peer);
+        if is_supplier {
+            state.history.lock().release_supplier(peer);
+        }
         match result? {
             TransferEnd::Complete(result) => break *result,
-            TransferEnd::History { outcome_count } => await_supplier(host, peer, outcome_count, complete_block).await,
+            // A gap never grows, so a long history after its end comes at once.
+            TransferEnd::History { .. } if gap_end.is_some() => has_offered = true,
+            TransferEnd::History { outcome_count, checkpoint } => {
+                if !try_open_gap(host, outcome_count, checkpoint).await {
+                    await_supplier(host, peer, outcome_count, complete_block).await;
+                }
+            }
         }
         if host.is_ready() != was_ready {
             return Err(io::Error::other("the start is already complete"));
@@ -54,7 +64,8 @@ async fn await_supplier(host: &impl Host, peer: ExecutorIndex, outcome_count: u6
         {
             let mut history = history.lock();
             let has_finished = history.get_progress().is_none() && history.get_complete_block() > asked_block;
-            if has_finished || history.try_assign_supplier(driver.get_monotonic_us(), peer, outcome_count) {
+            let has_gap = host.get_recovery_state().gap.get_open_end().is_some();
+            if has_finished || has_gap || history.try_assign_supplier(driver.get_monotonic_us(), peer, outcome_count) {
                 return;
             }
         }

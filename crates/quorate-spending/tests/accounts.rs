@@ -199,6 +199,20 @@ fn report_from_before_a_coverage_check_drops_none_of_its_units() {
 }
 
 #[test]
+fn accounts_of_several_periods_pass_their_checks_in_the_same_reports() {
+    let mut executors = start_cluster(10);
+    for (executor, period_start_s) in
+        executors.iter().flat_map(|executor| (0..6).map(move |start_s| (executor, start_s)))
+    {
+        executor.meter.lock_accounts().may_reserve_charge(&Charge { period_start_s, ..create_charge(1) }, EXPIRY_SLOT);
+    }
+    executors[0] = Executor::start(0, 10, [3, 4]);
+    (0..2).for_each(|_| send_reports(&mut executors, &[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]));
+    let pages = executors[0].create_reports().into_iter().flat_map(|report| report.pages);
+    assert_eq!(Vec::from_iter(pages.map(|page| page.is_checked)), [true; 6]);
+}
+
+#[test]
 fn page_of_a_superseded_helper_does_not_count_toward_a_coverage_check() {
     let mut executors = restart_with_other_claim();
     exchange_reports(&mut executors, &[0, 3]);

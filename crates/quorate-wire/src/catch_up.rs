@@ -63,6 +63,8 @@ pub enum CatchUpFrame {
     /// request has not made it their supplier.
     History {
         outcome_count: u64,
+        /// The source's checkpoint, if it is an active synced member.
+        checkpoint: Option<BlockTime>,
     },
     /// A supplier has sent every selected outcome before `block`, except for those below its watermark.
     HistoryProgress {

@@ -17,6 +17,8 @@ pub struct NodeState {
     pub is_ready: bool,
     /// The time of this executor has been measured against a quorum's clocks, so it can compute a request's deadline.
     pub has_cluster_time: bool,
+    /// The store still lacks older outcomes, which it gets out of order.
+    pub has_history_gap: bool,
     /// This executor and the active peers that hear it form a quorum.
     pub has_quorum: bool,
     pub is_stopped: bool,

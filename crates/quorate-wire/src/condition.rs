@@ -54,6 +54,7 @@ define_conditions! {
     NotLanding, None, "not_landing", "The last transactions that it sent expired without landing.";
     UnfundedRecordPayer, None, "unfunded_record_payer", "The record payer cannot pay a fee, so refusals and starts wait while an executor is down.";
     NotMember, None, "not_member", "It is not a synced member yet, so it can lack refusals, and a start of only three executors cannot count its disk.";
+    CopyingHistory, None, "copying_history", "It votes, but asks a peer about each id and serves no outcome stream until it has copied the history. Its disk still counts as lost.";
     BlocksBehind, None, "blocks_behind", "The scanned blocks are over 25 behind the final one, or 150 behind the newest, so answers are late.";
     LedgerErrors, None, "ledger_errors", "A subscription to the ledger is down, or more than 2% of the requests to it fail.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";

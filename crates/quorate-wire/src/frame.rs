@@ -3,12 +3,13 @@
 
 use quorate_rules::{EpochKnowledge, FeePayerReport};
 
-use crate::{DecodeError, DocumentMessage, Heartbeat, Message, SpendingReport, decode_value, encode_value};
+use crate::{DecodeError, DocumentMessage, GapMessage, Heartbeat, Message, SpendingReport, decode_value, encode_value};
 
 /// No variant of [`Message`] has one of these tags.
 const HEARTBEAT_TAG: u8 = 0x7f;
 const DOCUMENT_TAG: u8 = 0x7c;
 const EPOCHS_TAG: u8 = 0x78;
+const GAP_TAG: u8 = 0x79;
 const FEE_PAYERS_TAG: u8 = 0x70;
 const SPENDING_TAG: u8 = 0x71;
 
@@ -19,6 +20,7 @@ pub enum Frame {
     Heartbeat(Box<Heartbeat>),
     Document(Box<DocumentMessage>),
     Epochs(Box<EpochKnowledge>),
+    Gap(Box<GapMessage>),
     FeePayers(FeePayerReport),
     Spending(SpendingReport),
 }
@@ -29,6 +31,7 @@ impl Frame {
             Self::Message(message) => encode_value(message, output),
             Self::Document(message) => encode_value(&(DOCUMENT_TAG, message), output),
             Self::Epochs(epochs) => encode_value(&(EPOCHS_TAG, epochs), output),
+            Self::Gap(message) => encode_value(&(GAP_TAG, message), output),
             Self::FeePayers(report) => encode_value(&(FEE_PAYERS_TAG, report), output),
             Self::Spending(report) => encode_value(&(SPENDING_TAG, report), output),
             Self::Heartbeat(heartbeat) => encode_value(&(HEARTBEAT_TAG, heartbeat), output),
@@ -49,6 +52,10 @@ pub fn decode_frame(input: &mut &[u8], executor_count: usize) -> Result<Frame, D
     if let [EPOCHS_TAG, rest @ ..] = *input {
         *input = rest;
         return decode_value(input).map(Frame::Epochs);
+    }
+    if let [GAP_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::Gap);
     }
     if let [FEE_PAYERS_TAG, rest @ ..] = *input {
         *input = rest;

@@ -13,6 +13,7 @@ mod dictionary;
 mod document;
 mod driver;
 mod frame;
+mod gap_message;
 mod header;
 mod health;
 mod heartbeat;
@@ -42,6 +43,7 @@ pub use driver::{
     Ticket,
 };
 pub use frame::{Frame, decode_frame};
+pub use gap_message::GapMessage;
 pub use header::HeaderCodec;
 pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, PinReport, StopStatus};

@@ -103,6 +103,11 @@ impl World {
         all.filter(|index| self.machines[index].process.as_ref().is_some_and(Process::is_active))
     }
 
+    pub fn find_executors_with_gap(&self) -> ExecutorSet {
+        let all = self.environment.settings.topology.get_all_executors();
+        all.filter(|index| self.find_process(index).is_some_and(Process::has_history_gap))
+    }
+
     /// Returns the running executors that have an emergency stop.
     pub fn find_stopped_executors(&self) -> ExecutorSet {
         let all = self.environment.settings.topology.get_all_executors();
@@ -242,6 +247,7 @@ impl World {
             let is_repaired =
                 (tracker.is_synced() || !tracker.get_members().contains(machine)) && !process.lacks_requests();
             if is_repaired
+                && !process.has_history_gap()
                 && self.cloned_starts[machine] != Some(process.id.start_number)
                 && self.environment.conditions[machine].clone_peers.is_none()
             {

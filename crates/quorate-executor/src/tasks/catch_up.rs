@@ -7,7 +7,9 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use quorate_recovery::{CatchUpStream, TransferCounts, run_audits, run_comparisons, serve_transfers, skip_blocks};
+use quorate_recovery::{
+    CatchUpStream, TransferCounts, run_audits, run_comparisons, run_gap_copy, serve_transfers, skip_blocks,
+};
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
@@ -84,6 +86,12 @@ impl Tasks {
 
     pub(super) fn run_comparisons(&self, peer: ExecutorIndex) -> ! {
         block_on(run_comparisons(&*self.node, peer, async || self.connect(peer)))
+    }
+
+    pub(super) fn run_gap_copy(&self) {
+        if block_on(run_gap_copy(&*self.node, async |peer| self.connect(peer))) {
+            tracing::info!(outcome_count = self.node.get_driver().disk.store.get_count(), "the history is complete");
+        }
     }
 
     pub(super) fn run_audits(&self) -> ! {

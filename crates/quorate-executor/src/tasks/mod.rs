@@ -90,6 +90,14 @@ impl Tasks {
         }
         // It holds the lock of the store's writer at times, so it must not wait for an idle core.
         tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_audits());
+        tasks.spawn("gap-copy", Placement::Any, |tasks| {
+            tasks.run_gap_copy();
+            Ok(())
+        });
+        tasks.spawn("gap-lookups", Placement::Any, |tasks| {
+            block_on(tasks.node.run_gap_lookups());
+            Ok(())
+        });
         tasks.spawn("annotations", Placement::Any, |tasks| {
             tasks.copy_annotations();
             Ok(())

@@ -118,6 +118,7 @@ impl HealthMonitor {
         let has_quorum = cluster.find_quorum_delay_us(view.inactive).is_some();
         report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
         report.conditions.insert_if(input.is_ready && !tracker.is_synced(), Condition::NotMember);
+        report.conditions.insert_if(input.is_ready && tracker.has_history_gap(), Condition::CopyingHistory);
         report.conditions.insert_if(view.is_fenced, Condition::Fenced);
         report.conditions.insert_if(own_excess_us > cluster.settings.suspicion_timeout_us, Condition::Slow);
         report.conditions.insert_if(own_excess_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);

@@ -2,7 +2,7 @@
 //!
 //! Every progress record has up to [`MAX_LOGGED_COUNT`] of them. Further hashes stay in memory, and the records meanwhile
 //! count no start as complete. The coverage stays while any hash is inherited, so the next start copies either those hashes or
-//! their outcomes again.
+//! their outcomes again. A gap in the history keeps the start incomplete in the same way.
 
 use quorate_rules::EpochNumber;
 use quorate_wire::{InheritedDamage, PersistentState};
@@ -11,14 +11,14 @@ use super::MembershipTracker;
 
 const MAX_LOGGED_COUNT: usize = 256;
 
-/// The progress that does not rely on the hashes in memory.
+/// The progress that relies neither on the hashes in memory nor on the outcomes of a gap.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct UnloggedDamage {
+pub(super) struct EarlierProgress {
     is_complete: bool,
     copied_number: Option<EpochNumber>,
 }
 
-impl UnloggedDamage {
+impl EarlierProgress {
     pub fn rewind_progress(&self, progress: &mut PersistentState) {
         (progress.is_complete, progress.copied_number) = (self.is_complete, self.copied_number);
     }
@@ -27,8 +27,9 @@ impl UnloggedDamage {
 impl MembershipTracker {
     /// Adds `hashes` to `damage`, the quarantine. This precedes any copy position after their records.
     pub fn inherit_damage(&mut self, damage: &mut InheritedDamage, hashes: &[u64]) {
+        let is_complete = self.progress_before_gap.map_or(self.progress.is_complete, |progress| progress.is_complete);
         for &hash in hashes {
-            damage.entry(hash).or_insert(self.progress.is_complete);
+            damage.entry(hash).or_insert(is_complete);
         }
         self.update_logged_damage(damage);
     }
@@ -46,8 +47,26 @@ impl MembershipTracker {
         if damage.len() <= MAX_LOGGED_COUNT {
             (self.progress.inherited_damage, self.unlogged_damage) = (damage.clone(), None);
         } else {
-            let PersistentState { is_complete, copied_number, .. } = self.progress;
-            self.unlogged_damage.get_or_insert(UnloggedDamage { is_complete, copied_number });
+            self.unlogged_damage.get_or_insert(self.get_logged_progress());
         }
+    }
+
+    fn get_logged_progress(&self) -> EarlierProgress {
+        let PersistentState { is_complete, copied_number, .. } = self.progress;
+        self.progress_before_gap.unwrap_or(EarlierProgress { is_complete, copied_number })
+    }
+
+    /// Reports that the start leaves older outcomes to a later copy.
+    pub fn record_open_gap(&mut self) {
+        self.progress_before_gap = Some(self.get_logged_progress());
+    }
+
+    /// Reports that the store has synced those.
+    pub fn record_filled_gap(&mut self) {
+        self.progress_before_gap = None;
+    }
+
+    pub fn has_history_gap(&self) -> bool {
+        self.progress_before_gap.is_some()
     }
 }

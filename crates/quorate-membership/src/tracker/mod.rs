@@ -38,7 +38,7 @@ use self::clock::{ClusterClock, PeerClock};
 use self::copies::Copies;
 use self::epochs::EpochTracker;
 use self::fee_payers::FeePayerExchange;
-use self::inherited_damage::UnloggedDamage;
+use self::inherited_damage::EarlierProgress;
 use self::member_policy::MemberPolicy;
 use self::send_lease::SendLease;
 use self::start::Start;
@@ -150,7 +150,8 @@ pub struct MembershipTracker {
     is_scanning: bool,
     /// See [`Membership::final_block`].
     initial_final_block: BlockTime,
-    unlogged_damage: Option<UnloggedDamage>,
+    unlogged_damage: Option<EarlierProgress>,
+    progress_before_gap: Option<EarlierProgress>,
     sync_peak: view::RecentPeak,
     watermarks: watermarks::Watermarks,
     next_heartbeat_us: u64,
@@ -186,6 +187,7 @@ impl MembershipTracker {
             is_scanning: false,
             initial_final_block: progress.final_block,
             unlogged_damage: None,
+            progress_before_gap: None,
             sync_peak: view::RecentPeak::default(),
             watermarks: watermarks::Watermarks::new(progress.retention_watermark),
             next_heartbeat_us: 0,
@@ -306,8 +308,8 @@ impl MembershipTracker {
         let sequence = self.log.record_append(&self.progress);
         self.fee_payers.appended_table.clone_from(&self.progress.fee_payers);
         let mut progress = Box::new(self.progress.clone());
-        if let Some(damage) = &self.unlogged_damage {
-            damage.rewind_progress(&mut progress);
+        if let Some(earlier) = self.unlogged_damage.or(self.progress_before_gap) {
+            earlier.rewind_progress(&mut progress);
         }
         self.effects.push_back(Effect::AppendPersistentState { sequence, progress });
         sequence

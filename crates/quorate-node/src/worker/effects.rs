@@ -87,6 +87,10 @@ impl<D: Driver> SharedQueries for Node<D> {
             self.recovery.blocked_lookups.lock().push(key);
             return Lookup::Deferred;
         }
+        if self.get_gap_end_slot().is_some() {
+            self.start_gap_lookup(key);
+            return Lookup::Deferred;
+        }
         self.driver.find_outcome(key)
     }
 

@@ -56,8 +56,15 @@ async fn add_outcomes(host: &impl Host, sender: ExecutorIndex, mut outcomes: Vec
         state.provisional_keys.lock().extend(iter_provisional_keys(&outcomes));
         return Ok(driver.import_outcomes(&outcomes).await);
     }
-    // The shards may hold these intents.
     let count = outcomes.len();
+    // No shard adds an outcome of the gap, because its look-up finds that first.
+    if let Some(end) = state.gap.get_open_end() {
+        let (mut earlier, retention_watermark) = (std::mem::take(&mut outcomes), host.get_own_retention_watermark());
+        outcomes.extend(earlier.extract_if(.., |outcome| outcome.slot >= end.slot));
+        earlier.retain(|outcome| outcome.is_retained(retention_watermark));
+        driver.import_outcomes(&earlier).await;
+    }
+    // The shards may hold these intents.
     host.pass_outcomes(sender, outcomes.clone());
     for _ in 0..POLL_COUNT {
         let retention_watermark = host.get_view().retention_watermark;

@@ -37,6 +37,7 @@ pub(crate) enum TransferEnd {
     /// See [`CatchUpFrame::History`].
     History {
         outcome_count: u64,
+        checkpoint: Option<BlockTime>,
     },
 }
 
@@ -138,7 +139,9 @@ impl<'a, H: Host> Transfer<'a, H> {
                         TransferResult { reply: *reply, counts: self.counts, replicas, position: self.position };
                     return Ok(TransferEnd::Complete(Box::new(result)));
                 }
-                CatchUpFrame::History { outcome_count } => return Ok(TransferEnd::History { outcome_count }),
+                CatchUpFrame::History { outcome_count, checkpoint } => {
+                    return Ok(TransferEnd::History { outcome_count, checkpoint });
+                }
                 CatchUpFrame::HistoryProgress { block, retention_watermark, remaining_count } => {
                     self.record_history_progress(block, retention_watermark, remaining_count).await?;
                 }
@@ -153,10 +156,21 @@ impl<'a, H: Host> Transfer<'a, H> {
         if watermark > self.host.get_view().retention_watermark {
             self.host.store_retention_watermark(watermark).await;
         }
-        let mut history = self.host.get_recovery_state().history.lock();
+        let state = self.host.get_recovery_state();
+        let block = match state.gap.get_end() {
+            Some(end) if self.is_for_gap() => block.min(end),
+            // The selection may have left the gap out.
+            Some(_) if !state.gap.is_filled() => return Ok(()),
+            _ => block,
+        };
+        let mut history = state.history.lock();
         let is_replaced = remaining_count > 0 && !history.is_supplier(self.peer);
         history.record_progress(self.host.get_driver().get_monotonic_us(), self.peer, block, remaining_count);
         if is_replaced { Err(io::Error::other("another peer has taken over the history")) } else { Ok(()) }
+    }
+
+    fn is_for_gap(&self) -> bool {
+        matches!(&self.selection, Selection::State { filter, .. } if *filter.slots.end() < Slot::MAX)
     }
 
     /// Returns a guard that delays the activation if this transfer is for a start, or an error if that is complete.
@@ -204,7 +218,7 @@ impl<'a, H: Host> Transfer<'a, H> {
             }
             while let Some(page) = self.pages.pop_front_if(|page| matches!(page.state, PageState::Stored)) {
                 self.position = page.end_position;
-                if matches!(self.selection, Selection::State { .. }) {
+                if matches!(self.selection, Selection::State { .. }) && !self.is_for_gap() {
                     self.host.get_recovery_state().positions.lock()[self.peer] = page.end_position;
                 }
             }

@@ -11,6 +11,7 @@ use quorate_wire::{
 };
 
 use super::create_frame_error;
+use crate::history_gap::check_selection;
 use crate::{CatchUpStream, Host};
 
 /// The most offers without a demand. All those demands fit into a socket's buffer, so both ends never block in a write.
@@ -28,8 +29,12 @@ pub async fn serve_transfers(host: &impl Host, stream: &mut impl CatchUpStream) 
     let mut frame = stream.receive_frame().await?;
     loop {
         let CatchUpFrame::Request(request) = frame else { return Err(create_frame_error()) };
+        let gap = &host.get_recovery_state().gap;
+        let start_slot = request.selection.get_filter().map_or(Slot::MAX, |filter| *filter.slots.start());
+        let was_filled = gap.is_filled();
+        check_selection(gap, was_filled, start_slot)?;
         let last_frame = match find_history_count(host, &request.selection) {
-            Some(outcome_count) => CatchUpFrame::History { outcome_count },
+            Some(outcome_count) => CatchUpFrame::History { outcome_count, checkpoint: find_current_checkpoint(host) },
             None => CatchUpFrame::Reply(Box::new(match &request.selection {
                 Selection::State { .. } => send_state(host, stream, &request).await?,
                 Selection::Landings { .. } => send_landings(host, stream, &request).await?,
@@ -37,6 +42,8 @@ pub async fn serve_transfers(host: &impl Host, stream: &mut impl CatchUpStream) 
                 Selection::Hashes(hashes) => send_replicas(host, stream, hashes).await?,
             })),
         };
+        // A gap may have opened meanwhile.
+        check_selection(gap, was_filled, start_slot)?;
         stream.send_frame(last_frame).await?;
         let Ok(next_frame) = stream.receive_frame().await else { return Ok(()) };
         frame = next_frame;
@@ -50,6 +57,12 @@ fn find_history_count(host: &impl Host, selection: &Selection) -> Option<u64> {
     let count =
         if slots.is_empty() { 0 } else { host.get_driver().count_candidates(0, &OutcomeFilter::from_slots(slots)) };
     (count >= host.get_recovery_state().history.lock().min_outcome_count).then_some(count)
+}
+
+/// Returns the checkpoint if it follows the ledger, so that the other members soon pass it.
+fn find_current_checkpoint(host: &impl Host) -> Option<BlockTime> {
+    let is_synced = host.get_view().synced_members.contains(host.get_cluster().get_own_index());
+    (host.is_ready() && is_synced).then(|| host.get_checkpoint())
 }
 
 fn create_source_error() -> io::Error {
@@ -154,6 +167,8 @@ async fn send_replicas<H: Host>(
     // A disk that inherited a hash while it was complete counts as a recovering one does. Any other says nothing about it.
     let find_inherited = |hash: &u64| Some((*hash, *host.get_recovery_state().inherited_damage.read().get(hash)?));
     let inherited = BTreeMap::from_iter(hashes.iter().filter_map(find_inherited));
+    let gap = &host.get_recovery_state().gap;
+    let was_filled = gap.is_filled();
     reply.is_witness = was_ready && !inherited.values().any(|&was_complete| was_complete);
     let mut unfinished_hashes = None;
     for chunk in hashes.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
@@ -173,6 +188,9 @@ async fn send_replicas<H: Host>(
             outcomes.extend(found);
         }
         stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
+    }
+    if check_selection(gap, was_filled, 0).is_err() {
+        (reply.settled_hashes, reply.is_witness) = Default::default();
     }
     reply.status.retention_watermark = host.get_view().retention_watermark;
     Ok(reply)

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultId, FaultKind};
 use quorate_simulated_ledger::LedgerRecords;
+use quorate_storage::to_preloaded_intent_id;
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -162,4 +163,37 @@ async fn override_starts_the_reachable_executors_with_every_landing() {
     assert_eq!(cluster.run_command(&["resume"]).0, 3);
     assert_eq!(cluster.submit(3, &create_intent("landed", 1)).await["signature"], landing["signature"]);
     assert_eq!(cluster.submit(3, &create_intent("new", 2)).await["status"], "submitted");
+}
+
+/// B has no peer in its region, and the others' uplinks need over ten minutes for the history.
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disk_votes_before_its_history_arrives_and_lands_no_old_id_again() {
+    const HISTORY_COUNT: u64 = 1_100_000;
+    let cluster = TestCluster::start_with(|options| options.preloaded_intent_count = HISTORY_COUNT).await;
+    let refusal = refuse_intent(&cluster, "old-refusal").await;
+    for executor in 0..EXECUTOR_COUNT {
+        wait_for_status(&cluster, executor, |status| status["checkpoint_slot"].as_u64() > refusal["slot"].as_u64())
+            .await;
+    }
+    let narrow_links = apply_fault(&cluster, FaultKind::Bandwidth { mbit_s: 2.0 }, &[C, D, E]);
+    let outage_of_a = apply_fault(&cluster, FaultKind::Kill, &[A]);
+    cluster.cluster.undo_fault(apply_fault(&cluster, FaultKind::Wipe, &[B])).unwrap();
+    let is_copying = |status: &Value| status["problems"].to_string().contains("copying_history");
+    wait_for_status(&cluster, 1, |status| status["is_ready"] == true && is_copying(status)).await;
+    let outage_of_e = apply_fault(&cluster, FaultKind::Kill, &[E]);
+
+    let answer = cluster.submit(1, &Intent { window_ms: 2_500, ..create_intent("new", 0) }).await;
+    assert_eq!(answer["status"], "submitted", "answer={answer}");
+    assert_eq!(cluster.submit(1, &create_intent("old-refusal", 0)).await["reason"], refusal["reason"]);
+    let old_id = to_preloaded_intent_id(HISTORY_COUNT - 1);
+    assert_eq!(cluster.submit(1, &create_intent(&old_id, 0)).await["slot"], 1);
+    assert_eq!(cluster.list_sent_signatures(&old_id), [""; 0]);
+    assert_eq!(cluster.get(1, "/v1/outcomes").await.0, 503);
+
+    [outage_of_a, outage_of_e, narrow_links].into_iter().for_each(|fault| cluster.cluster.undo_fault(fault).unwrap());
+    cluster.wait_until_active(0).await;
+    cluster.wait_until_active(4).await;
+    apply_fault(&cluster, FaultKind::Kill, &[C, D]);
+    wait_for_status(&cluster, 1, |status| !is_copying(status)).await;
+    assert_eq!(cluster.get(1, "/v1/status").await.1["outcome_count"], HISTORY_COUNT + 2);
 }

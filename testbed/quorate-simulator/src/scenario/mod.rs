@@ -127,6 +127,9 @@ impl Scenario {
         if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
             return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));
         }
+        if !world.wait_until(15 * SECOND, |world| world.find_executors_with_gap().is_empty()) {
+            return Err(format!("executors={:?} keep a gap", world.find_executors_with_gap()));
+        }
         if !world.wait_until(15 * SECOND, |world| world.count_damaged_outcomes() == 0) {
             return Err(format!("damaged_count={} records stay unrepaired", world.count_damaged_outcomes()));
         }

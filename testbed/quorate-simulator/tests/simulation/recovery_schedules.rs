@@ -103,10 +103,12 @@ fn undetected_rollback_with_lagging_scanners_lands_once() {
 
 #[test]
 fn any_quorum_starts_cold_within_seven_seconds_and_keeps_its_answers() {
-    for quorum in (0..32).map(ExecutorSet).filter(|set| set.len() == 3) {
+    for (index, quorum) in (0..32).map(ExecutorSet).filter(|set| set.len() == 3).enumerate() {
         let mut world = start_world(create_settings());
         let call = world.fire_trigger(&create_trigger(A));
         let outcome = await_outcome(&mut world, call);
+        // The outages fall into every part of a slot.
+        world.run_for(index as u64 * 40 * MS);
         world.apply_fault(FaultKind::PowerLoss.with_targets((to_set(&ALL) - quorum).iter()));
         let outage = world.apply_fault(FaultKind::PowerLoss.with_targets(quorum.iter()));
         world.undo_fault(outage);

@@ -1,0 +1,109 @@
+//! Lets a start with a long history to copy end before that arrives.
+//!
+//! The start copies only the outcomes from a source's checkpoint on, which leaves a *gap* in the store. While the gap is open, an
+//! absent outcome proves nothing until a peer has confirmed it, the executor is no source for those slots, and its log counts
+//! the start as incomplete.
+
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter, Slot};
+use quorate_wire::{Clock, Selection, Store, StorePosition};
+
+use crate::transfer::Transfer;
+use crate::{CatchUpStream, Host};
+
+const RETRY_INTERVAL_US: u64 = 100_000;
+
+/// A process has at most one gap, because a peer's reply holds only for one end.
+pub struct HistoryGap {
+    /// A shorter history is copied before the first vote.
+    min_outcome_count: u64,
+    end: OnceLock<BlockTime>,
+    is_filled: AtomicBool,
+}
+
+impl HistoryGap {
+    pub(crate) fn new(min_outcome_count: u64) -> Self {
+        Self { min_outcome_count, end: OnceLock::new(), is_filled: AtomicBool::new(false) }
+    }
+
+    /// Returns the block before which the store may lack outcomes. It must be read before the store is.
+    pub fn get_open_end(&self) -> Option<BlockTime> {
+        self.get_end().filter(|_| !self.is_filled())
+    }
+
+    /// Returns the end also after the gap is filled.
+    pub fn get_end(&self) -> Option<BlockTime> {
+        self.end.get().copied()
+    }
+
+    pub fn is_filled(&self) -> bool {
+        self.is_filled.load(Ordering::Acquire)
+    }
+}
+
+/// Leaves the `outcome_count` outcomes before `end` to [`run_gap_copy`], unless they are few or the start is over. Returns
+/// whether a gap is open.
+pub(crate) async fn try_open_gap(host: &impl Host, outcome_count: u64, end: Option<BlockTime>) -> bool {
+    let state = host.get_recovery_state();
+    if let Some(end) = end.filter(|_| outcome_count >= state.gap.min_outcome_count && state.gap.get_end().is_none())
+        && let Some(_import_guard) = state.lock_imports().await
+    {
+        // The log must count the start as incomplete before any copy leaves the gap out.
+        host.record_open_gap().await;
+        _ = state.gap.end.set(end);
+    }
+    state.gap.get_open_end().is_some()
+}
+
+/// Waits for the end of the start, and fills the gap that it has left. Returns false if there was none.
+/// `connect` opens a stream to a peer.
+pub async fn run_gap_copy<S: CatchUpStream>(
+    host: &impl Host,
+    connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
+) -> bool {
+    let (driver, state, cluster) = (host.get_driver(), host.get_recovery_state(), host.get_cluster());
+    while !host.is_ready() {
+        driver.sleep(RETRY_INTERVAL_US).await;
+    }
+    let Some(end) = state.gap.get_end() else { return false };
+    let get_start_slot = || state.history.lock().get_complete_block().max(host.get_checkpoint()).slot;
+    while get_start_slot() < end.slot {
+        for peer in Vec::from_iter(cluster.iter_nearest_peers(cluster.peers - host.get_view().inactive)) {
+            let filter = OutcomeFilter::from_slots(get_start_slot()..=end.slot - 1);
+            if !filter.slots.is_empty() && state.history.lock().try_assign_supplier(driver.get_monotonic_us(), peer, 0)
+            {
+                let selection = Selection::State {
+                    filter,
+                    verified_slot: 0,
+                    position: StorePosition::default(),
+                    is_supplier: true,
+                };
+                let transfer = Transfer::new(host, peer, selection);
+                // The progress shows what a failed copy has brought.
+                _ = async { transfer.run(&mut connect(peer).await?, host.create_request().await).await }.await;
+                state.history.lock().release_supplier(peer);
+            }
+        }
+        if get_start_slot() < end.slot {
+            driver.sleep(RETRY_INTERVAL_US).await;
+        }
+    }
+    let outcome_count = driver.sync_store().await;
+    state.gap.is_filled.store(true, Ordering::Release);
+    host.record_filled_gap(outcome_count).await;
+    true
+}
+
+/// Fails if a reply that selects the slots from `start_slot` on may lack outcomes because of a gap. `was_filled` was read before
+/// the store was.
+pub(crate) fn check_selection(gap: &HistoryGap, was_filled: bool, start_slot: Slot) -> io::Result<()> {
+    match gap.get_end().filter(|end| !was_filled && start_slot < end.slot) {
+        Some(end) => {
+            Err(io::Error::other(format!("this executor is still copying the outcomes before slot {}", end.slot)))
+        }
+        None => Ok(()),
+    }
+}

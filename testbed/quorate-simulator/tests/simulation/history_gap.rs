@@ -1,0 +1,152 @@
+//! An empty disk votes before it has the history.
+
+use quorate_membership::RecoveryWait;
+use quorate_simulator::{ActionKind, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome};
+use quorate_wire::Condition;
+
+use crate::fixture::*;
+
+const HISTORY_COUNT: u64 = 6_000;
+const NEW_NUMBER: u64 = 1 << 30;
+
+/// Returns a cluster whose history takes 30 s to copy. The outcomes of [`decide_late_ids`] arrive last.
+fn start_long_history(settings: Settings) -> World {
+    let mut settings =
+        Settings { min_history_count: Some(1_000), min_gap_count: Some(1_000), has_slow_imports: false, ..settings };
+    settings.costs.import_ns = 5_000_000;
+    let mut world = start_world(settings);
+    for intent_number in 2..HISTORY_COUNT {
+        world.fire_trigger(&Trigger { intent_number, action: ActionKind::HealthyLiquidation, ..create_trigger(B) });
+        world.run_for(200);
+    }
+    world.run_for(SECOND);
+    world
+}
+
+/// Lands the id 0 and refuses the id 1, and waits until the checkpoints have passed both.
+fn decide_late_ids(world: &mut World) -> [Outcome; 2] {
+    let call = world.fire_trigger(&create_trigger(A));
+    let outcomes = [await_outcome(world, call), refuse_intent(world, A, 1)];
+    world.run_for(4 * SECOND);
+    outcomes
+}
+
+fn wipe_executor(world: &mut World, index: ExecutorIndex) {
+    restart_executor(world, index, FaultKind::Wipe);
+    assert!(world.wait_until(3 * SECOND, |world| world.find_active_executors().contains(index)), "index={index}");
+    world.run_for(300 * MS);
+    assert!(world.find_executors_with_gap().contains(index), "index={index}");
+}
+
+fn fill_gaps(world: &mut World) {
+    world.undo_all_faults();
+    assert!(world.wait_until(120 * SECOND, |world| world.is_ready() && world.find_executors_with_gap().is_empty()));
+    finish_run(world);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_missing_outcome().is_none()));
+}
+
+#[test]
+fn empty_disk_votes_within_three_seconds_and_gives_the_old_answers() {
+    for (wiped, down) in [(B, [D, E]), (E, [C, D])] {
+        let mut world = start_long_history(Settings::from_built_in(1, "global"));
+        let outcomes = decide_late_ids(&mut world);
+        wipe_executor(&mut world, wiped);
+        assert!(world.find_health(A).unwrap().conditions[wiped].contains(Condition::CopyingHistory));
+        kill_executors(&mut world, &down);
+        world.run_for(200 * MS);
+        let window_ms = if wiped == B { 300 } else { 1_000 };
+        let call = world.fire_trigger(&Trigger { intent_number: NEW_NUMBER, window_ms, ..create_trigger(A) });
+        assert!(await_outcome(&mut world, call).voters.contains(wiped), "wiped={wiped}");
+        for (intent_number, expected) in (0..).zip(outcomes) {
+            assert!(!world.list_outcomes(wiped).contains(&expected));
+            let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(wiped) });
+            assert_eq!(await_outcome(&mut world, call), expected);
+        }
+        assert_eq!(world.find_executors_with_gap(), to_set(&[wiped]));
+        fill_gaps(&mut world);
+    }
+}
+
+/// D and E have missed both outcomes. Only B and C have them, and A then hears neither.
+fn isolate_gap_beside_lagging_peers(settings: Settings) -> World {
+    let mut world = start_long_history(settings);
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([D, E]));
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[B, C]) }.with_targets([D, E]));
+    let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[A]) }.with_targets([D, E]));
+    decide_late_ids(&mut world);
+    restart_executor(&mut world, A, FaultKind::Wipe);
+    await_activation(&mut world, A);
+    assert_eq!(world.find_executors_with_gap(), to_set(&[A]));
+    kill_executors(&mut world, &[B, C]);
+    world.undo_fault(partition);
+    world.run_for(SECOND);
+    world
+}
+
+#[test]
+fn peers_without_the_checkpoint_permit_no_vote_and_no_denial() {
+    let mut world = isolate_gap_beside_lagging_peers(create_settings());
+    let query = world.fire_trigger(&Trigger { intent_number: 1, is_query: true, ..create_trigger(D) });
+    world.run_for(SECOND);
+    for intent_number in 0..2 {
+        world.fire_trigger(&Trigger { intent_number, window_ms: 2_000, ..create_trigger(D) });
+    }
+    world.run_for(3 * SECOND);
+    assert_ne!(world.get_result(query), Some(Answer::Unknown));
+    assert_eq!(world.get_history().ledger.landings.len(), 1);
+    fill_gaps(&mut world);
+}
+
+#[test]
+fn executor_with_a_gap_is_no_source_of_it() {
+    let mut world = isolate_gap_beside_lagging_peers(create_settings());
+    restart_executor(&mut world, D, FaultKind::Kill);
+    world.run_for(15 * SECOND);
+    assert_eq!(world.find_active_executors(), to_set(&[A, E]));
+    assert!(world.find_node_state(A).unwrap().checkpoint.slot <= world.get_history().ledger.landings[0].slot);
+    fill_gaps(&mut world);
+}
+
+#[test]
+fn default_pin_follows_a_landing_in_the_gap() {
+    let chain = ChainSettings {
+        skip_fraction: 0.0,
+        fork_fraction: 0.0,
+        finality_block_count: 0,
+        queued_fraction: 0.0,
+        failure_fraction: 0.0,
+        awaits_finality: true,
+    };
+    let mut world = isolate_gap_beside_lagging_peers(Settings { chain: Some(chain), ..create_settings() });
+    world.run_for(SECOND);
+    fill_gaps(&mut world);
+}
+
+#[test]
+fn disk_with_a_gap_counts_as_unsynced_after_a_restart() {
+    let mut world = start_long_history(create_settings());
+    decide_late_ids(&mut world);
+    wipe_executor(&mut world, A);
+    world.run_for(2 * SECOND);
+    kill_executors(&mut world, &[D, E]);
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([A, B, C]));
+    world.undo_fault(outage);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
+    assert_eq!(get_wait(&world, B), Some(RecoveryWait::Members { missing: to_set(&[D, E]) }));
+    fill_gaps(&mut world);
+}
+
+#[test]
+fn two_empty_disks_vote_with_one_peer_and_take_part_in_refusals() {
+    let mut world = start_long_history(create_settings());
+    decide_late_ids(&mut world);
+    [A, B].into_iter().for_each(|index| wipe_executor(&mut world, index));
+    refuse_intent(&mut world, A, NEW_NUMBER);
+    assert_eq!(get_members(&world, A), to_set(&ALL));
+    kill_executors(&mut world, &[C, D]);
+    land_intent(&mut world, A, NEW_NUMBER + 1);
+    assert_eq!(world.find_executors_with_gap(), to_set(&[A, B]));
+    fill_gaps(&mut world);
+}
