@@ -45,6 +45,8 @@ pub struct EmulatorError {
     pub p99_ms: f64,
     pub max_ms: f64,
     pub late_fraction: f64,
+    /// A delivery is one send of its sender, or one read of a stream.
+    pub deliveries_per_s: f64,
 }
 
 pub(super) struct Measurements {
@@ -155,13 +157,12 @@ fn watch_emulator(
         samples.sort_by_key(|lateness| lateness.p99_us);
         let max_us = samples.iter().map(|lateness| lateness.max_us).max().unwrap_or(0);
         let late_count: u64 = samples.iter().map(|lateness| lateness.late_delivery_count).sum();
+        let delivery_count = samples.iter().map(|lateness| lateness.delivery_count).sum();
         let error = EmulatorError {
+            deliveries_per_s: delivery_count as f64 / session.workload.duration_s,
             p99_ms: samples[samples.len() / 2].p99_us as f64 / 1e3,
             max_ms: max_us as f64 / 1e3,
-            late_fraction: compute_mean(
-                late_count as f64,
-                samples.iter().map(|lateness| lateness.delivery_count).sum(),
-            ),
+            late_fraction: compute_mean(late_count as f64, delivery_count),
         };
         (class, error)
     });

@@ -2,20 +2,22 @@
 //! writes delay the log syncs of executors on the same disk.
 //!
 //! ```text
-//! cargo run --release -p quorate-ledger --example ledger_load -- --rate 40000 --probe-count 5
+//! cargo run --release -p quorate-simulated-ledger --example ledger_load -- --rate 40000 --probe-count 5
 //! ```
 
 mod probe;
 mod sender;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use quorate_ledger::{RemoteLedger, StateMessage, get_unix_time_ns};
-use quorate_simulated_ledger::{Ledger, LedgerRecords, LedgerSettings, settings};
+use quorate_ledger::{LedgerAddresses, RemoteLedger, StateMessage, get_unix_time_ns};
+use quorate_simulated_ledger::{Ledger, LedgerRecords, LedgerSettings, RemoteReceiver, settings};
 use quorate_types::Slot;
 
 #[global_allocator]
@@ -23,6 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The first part of the run, whose latencies are not recorded: it is dominated by first accesses to memory.
 const WARMUP_DURATION: Duration = Duration::from_secs(1);
+const RECEIVER_VERIFIER_COUNT: usize = 4;
 const FEED_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Parser)]
@@ -48,6 +51,12 @@ struct Arguments {
     sync_interval_us: u64,
     #[arg(long, default_value_t = settings::DEFAULT_BODY_LIMIT_BYTES)]
     body_limit_bytes: u64,
+    /// Puts this many remote receivers between the senders and the ledger. Their CPU time is not counted.
+    #[arg(long, default_value_t = 0)]
+    receiver_count: usize,
+    /// The senders' largest IP packet.
+    #[arg(long, default_value_t = 1500)]
+    mtu_bytes: u16,
     /// The parent of the temporary data directory. It must be on a real disk.
     #[arg(long, default_value = ".")]
     directory: PathBuf,
@@ -65,9 +74,11 @@ fn main() -> Result<()> {
     settings.sync_interval = Duration::from_micros(arguments.sync_interval_us);
     settings.body_limit_bytes = arguments.body_limit_bytes;
     settings.verifier_count = core_count.unwrap_or(settings.verifier_count);
+    settings.receiver_ips = vec![settings.submission_address.ip()];
     let ledger = Ledger::start(&settings)?;
     core_count.inspect(|&count| set_affinity(count..total_core_count));
 
+    let ports = start_receivers(ledger.get_addresses(), arguments.receiver_count)?;
     let records = LedgerRecords::open(&settings.data_directory)?;
     let connection = RemoteLedger::connect(ledger.get_addresses(), 0)?;
     let subscribed_at = Instant::now();
@@ -85,9 +96,12 @@ fn main() -> Result<()> {
     let started_at = Instant::now();
     let ends_at = started_at + Duration::from_secs(arguments.duration_s);
     let (reports, sync_latencies, update_times, block_times) = std::thread::scope(|scope| {
-        let (load, arguments, addresses) = (&load, &arguments, ledger.get_addresses());
+        let (load, arguments) = (&load, &arguments);
         let senders: Vec<_> = (0..arguments.sender_count)
-            .map(|index| scope.spawn(move || load.run_sender(addresses, index, arguments, started_at, ends_at)))
+            .zip(ports.iter().cycle())
+            .map(|(index, &addresses)| {
+                scope.spawn(move || load.run_sender(addresses, index, arguments, started_at, ends_at))
+            })
             .collect();
         let probes: Vec<_> =
             probes.into_iter().map(|probe| scope.spawn(move || probe?.run(started_at, ends_at))).collect();
@@ -162,6 +176,17 @@ fn main() -> Result<()> {
     let _ledger = Ledger::start(&settings)?;
     println!("restart_ms={}", restarted_at.elapsed().as_millis());
     Ok(())
+}
+
+/// Returns the addresses that the senders use in turn. The receivers run until the process ends.
+fn start_receivers(ledger: LedgerAddresses, receiver_count: usize) -> Result<Vec<LedgerAddresses>> {
+    let start_receiver = |_| {
+        let receiver = RemoteReceiver::bind(SocketAddr::new(ledger.submission.ip(), 0), ledger.submission)?;
+        let submission = receiver.get_address()?;
+        std::thread::spawn(move || receiver.run(RECEIVER_VERIFIER_COUNT, &AtomicBool::new(false)));
+        Ok(LedgerAddresses { submission, ..ledger })
+    };
+    if receiver_count == 0 { Ok(vec![ledger]) } else { (0..receiver_count).map(start_receiver).collect() }
 }
 
 type Histogram = hdrhistogram::Histogram<u64>;

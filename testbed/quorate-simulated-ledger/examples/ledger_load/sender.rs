@@ -86,7 +86,7 @@ impl Load {
         started_at: Instant,
         ends_at: Instant,
     ) -> Result<SenderReport> {
-        let ledger = &RemoteLedger::connect(addresses, sender_index)?;
+        let ledger = &RemoteLedger::connect_with_mtu(addresses, sender_index, arguments.mtu_bytes)?;
         let rate = arguments.rate as f64 / f64::from(arguments.sender_count);
         std::thread::scope(|scope| {
             let receiver = scope.spawn(move || receive_receipts(ledger, started_at, ends_at + DRAIN_DURATION));

@@ -20,6 +20,8 @@ use crate::load::workload::Workload;
 
 /// Enough for 30,000 calls per second over a round trip of 250 ms.
 const MAX_CONCURRENT_CALLS: usize = 8192;
+/// A flood can leave a million requests in doubt, and each resend waits for a refusal.
+const MAX_CONCURRENT_RESENDS: usize = 32_768;
 const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 /// The number of random final answers that are read again before those near faults.
 const FIRST_SAMPLE_SIZE: usize = 10_000;
@@ -196,7 +198,7 @@ impl Run {
         let is_running = || progressed_at.get().elapsed() < timeout && !is_cancelled.load(Ordering::Relaxed);
         while !attempts.is_empty() && is_running() {
             let resends = stream::iter(std::mem::take(&mut attempts).into_iter().take_while(|_| is_running()));
-            let mut results = resends.map(resend_request).buffer_unordered(MAX_CONCURRENT_CALLS);
+            let mut results = resends.map(resend_request).buffer_unordered(MAX_CONCURRENT_RESENDS);
             while let Some(result) = results.next().await {
                 match result {
                     Some(unresolved) => attempts.push(unresolved),
