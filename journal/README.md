@@ -95,6 +95,7 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [The independent check](independent-check.md)
 - [The load generator](load-generator.md)
 - [The network emulator](network-emulator.md)
+- [The testbed's cost in a cascade](testbed-cost.md)
 - [What the ledger syncs, and what it writes behind](ledger-storage.md)
 - [Signature verification in the ledger](ledger-verification.md)
 - [Disk and clock faults](disk-faults.md)

@@ -142,4 +142,6 @@ On the EPYC two threads each cost 42 + 34 + 12 us (three runs). In `bad-links.to
 | `peak.toml` on 16 CPUs, unpinned, one shard, one run | 5.9% missed |
 | **The same with two shards**, four runs | 0 missed; 9.7, 12.9, 16.6 and 17.5 ms |
 
+[The testbed's cost](testbed-cost.md#the-cpu-plan) has the later constants.
+
 A plan needs 20 CPUs to give each process enough for the peak, so smaller machines run unpinned.
