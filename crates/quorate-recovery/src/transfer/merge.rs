@@ -1,5 +1,6 @@
 //! Stores the outcomes that a transfer has brought.
 
+use std::borrow::Cow;
 use std::io;
 
 use quorate_types::{ExecutorIndex, IntentKey, Outcome};
@@ -23,11 +24,11 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
     if !damaged.is_empty() {
         repair_outcomes(host, damaged).await;
     }
-    let unknown_keys = driver.list_unknown_keys(replicas.iter().map(|replica| replica.key).collect()).await;
-    let mut unknown_keys = unknown_keys.into_iter().peekable();
-    let known = Vec::from_iter(replicas.extract_if(.., |replica| unknown_keys.next_if_eq(&replica.key).is_none()));
-    let added_count = add_outcomes(host, sender, replicas).await?;
-    complete_outcomes(host, known).await.map(|()| added_count)
+    let added_count = add_outcomes(host, sender, &replicas).await?;
+    if added_count < replicas.len() {
+        complete_outcomes(host, replicas).await?;
+    }
+    Ok(added_count)
 }
 
 /// The shards wait for their look-ups of these keys, so the outcomes bypass them.
@@ -47,37 +48,53 @@ async fn repair_outcomes(host: &impl Host, mut outcomes: Vec<Outcome>) {
     host.get_recovery_state().repaired_keys.lock().extend(iter_provisional_keys(&outcomes));
 }
 
-async fn add_outcomes(host: &impl Host, sender: ExecutorIndex, mut outcomes: Vec<Outcome>) -> io::Result<usize> {
+/// Adds those of `replicas` whose keys are unknown, and returns their number.
+async fn add_outcomes(host: &impl Host, sender: ExecutorIndex, replicas: &[Outcome]) -> io::Result<usize> {
     let (driver, state) = (host.get_driver(), host.get_recovery_state());
     if let Some(_import_guard) = state.lock_imports().await {
-        // An outcome that this store has dropped would otherwise appear in its stream a second time.
-        let retention_watermark = host.get_own_retention_watermark();
-        outcomes.retain(|outcome| outcome.is_retained(retention_watermark));
-        state.provisional_keys.lock().extend(iter_provisional_keys(&outcomes));
-        return Ok(driver.import_outcomes(&outcomes).await);
+        let provisional_keys = Vec::from_iter(iter_provisional_keys(replicas));
+        if !provisional_keys.is_empty() {
+            let unknown_keys = driver.list_unknown_keys(provisional_keys).await;
+            state.provisional_keys.lock().extend(unknown_keys);
+        }
+        return Ok(import_outcomes(host, replicas, |_| true).await);
     }
-    let count = outcomes.len();
     // No shard adds an outcome of the gap, because its look-up finds that first.
-    if let Some(end) = state.gap.get_open_end() {
-        let (mut earlier, retention_watermark) = (std::mem::take(&mut outcomes), host.get_own_retention_watermark());
-        outcomes.extend(earlier.extract_if(.., |outcome| outcome.slot >= end.slot));
-        earlier.retain(|outcome| outcome.is_retained(retention_watermark));
-        driver.import_outcomes(&earlier).await;
-    }
+    let gap_end_slot = state.gap.get_open_end().map_or(0, |end| end.slot);
+    let imported_count = import_outcomes(host, replicas, |outcome| outcome.slot < gap_end_slot).await;
     // The shards may hold these intents.
+    let mut outcomes = Vec::from_iter(replicas.iter().filter(|outcome| outcome.slot >= gap_end_slot).cloned());
+    retain_unknown_outcomes(driver, &mut outcomes).await;
+    let count = imported_count + outcomes.len();
     host.pass_outcomes(sender, outcomes.clone());
     for _ in 0..POLL_COUNT {
         let retention_watermark = host.get_view().retention_watermark;
         outcomes.retain(|outcome| outcome.is_retained(retention_watermark));
-        let unknown_keys = driver.list_unknown_keys(outcomes.iter().map(|outcome| outcome.key).collect()).await;
-        let mut unknown_keys = unknown_keys.into_iter().peekable();
-        outcomes.retain(|outcome| unknown_keys.next_if_eq(&outcome.key).is_some());
+        retain_unknown_outcomes(driver, &mut outcomes).await;
         if outcomes.is_empty() {
             return Ok(count);
         }
         driver.sleep(POLL_INTERVAL_US).await;
     }
     Err(io::Error::other(format!("the shards had no time for missing_count={} outcomes", outcomes.len())))
+}
+
+/// Adds the selected ones of `replicas` without the shards, and returns the number of the new ones.
+async fn import_outcomes(host: &impl Host, replicas: &[Outcome], is_selected: impl Fn(&Outcome) -> bool) -> usize {
+    // An outcome that this store has dropped would otherwise appear in its stream a second time.
+    let retention_watermark = host.get_own_retention_watermark();
+    let is_imported = |outcome: &&Outcome| is_selected(outcome) && outcome.is_retained(retention_watermark);
+    let outcomes = match replicas.iter().all(|outcome| is_imported(&outcome)) {
+        true => Cow::Borrowed(replicas),
+        false => replicas.iter().filter(is_imported).cloned().collect(),
+    };
+    if outcomes.is_empty() { 0 } else { host.get_driver().import_outcomes(&outcomes).await }
+}
+
+async fn retain_unknown_outcomes(driver: &impl Store, outcomes: &mut Vec<Outcome>) {
+    let unknown_keys = driver.list_unknown_keys(outcomes.iter().map(|outcome| outcome.key).collect()).await;
+    let mut unknown_keys = unknown_keys.into_iter().peekable();
+    outcomes.retain(|outcome| unknown_keys.next_if_eq(&outcome.key).is_some());
 }
 
 /// Only a provisional outcome changes, so that the replicas of one that is final cost no write.

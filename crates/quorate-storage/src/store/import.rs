@@ -7,7 +7,7 @@ use quorate_types::{IntentKey, Outcome};
 
 use super::page::compute_index_hash;
 use super::segment::SegmentReader;
-use super::shared::{PREFETCH_COUNT, Shared};
+use super::shared::Shared;
 use super::{Probe, RETAINED_TABLE_COUNT};
 use crate::error::Result;
 
@@ -54,16 +54,11 @@ impl<'a> Importer<'a> {
     }
 
     pub fn list_unknown_keys(&mut self, keys: Vec<IntentKey>) -> Result<Vec<IntentKey>> {
-        let mut unknown_keys = Vec::new();
-        for batch in keys.chunks(PREFETCH_COUNT) {
-            self.shared.prefetch_keys(batch.iter().copied());
-            for &key in batch {
-                if matches!(self.look_up_key(key)?, KeyState::Unknown) {
-                    unknown_keys.push(key);
-                }
-            }
+        let mut are_known = vec![false; keys.len()];
+        for index in self.shared.list_possible_indexes(&keys, |&key| key) {
+            are_known[index] = !matches!(self.look_up_key(keys[index])?, KeyState::Unknown);
         }
-        Ok(unknown_keys)
+        Ok(keys.into_iter().zip(are_known).filter_map(|(key, is_known)| (!is_known).then_some(key)).collect())
     }
 
     fn look_up_key(&mut self, key: IntentKey) -> Result<KeyState> {
@@ -81,23 +76,22 @@ impl<'a> Importer<'a> {
     fn import_chunk(&mut self, outcomes: &[Outcome]) -> Result<usize> {
         loop {
             let (searched_segment_number, _) = self.shared.layout.split_sequence(self.shared.get_count());
-            let mut unknown = Vec::with_capacity(outcomes.len());
-            for batch in outcomes.chunks(PREFETCH_COUNT) {
-                self.shared.prefetch_keys(batch.iter().map(|outcome| outcome.key));
-                for outcome in batch {
-                    match self.look_up_key(outcome.key)? {
-                        KeyState::Unknown => unknown.push(outcome),
-                        KeyState::Known(known) if !known.agrees_with(outcome) => {
-                            tracing::error!(?known, imported = ?outcome, "an imported outcome contradicts the stored one");
-                        }
-                        KeyState::Known(_) | KeyState::Damaged => {}
-                    }
+            let mut are_known = [false; CHUNK_COUNT];
+            for index in self.shared.list_possible_indexes(outcomes, |outcome| outcome.key) {
+                let (state, imported) = (self.look_up_key(outcomes[index].key)?, &outcomes[index]);
+                if let KeyState::Known(known) = &state
+                    && !known.agrees_with(imported)
+                {
+                    tracing::error!(?known, ?imported, "an imported outcome contradicts the stored one");
                 }
+                are_known[index] = !matches!(state, KeyState::Unknown);
             }
+            let unknown =
+                outcomes.iter().zip(are_known).filter_map(|(outcome, is_known)| (!is_known).then_some(outcome));
             let spare_table = &mut self.shared.spare_table.lock();
             // The insert searches the tables, which must hold everything that was added since the look-ups began.
             if self.shared.tables.load()[0].segment_number <= searched_segment_number {
-                return self.shared.insert_locked(spare_table, unknown.into_iter());
+                return self.shared.insert_locked(spare_table, unknown);
             }
         }
     }

@@ -34,13 +34,23 @@ impl OutcomeStore {
             let segment_end = (layout.split_sequence(page.next_sequence).0 + 1) * layout.segment_capacity;
             // The pieces grow while few outcomes match.
             let count = limit.max(read_count).min((segment_end.min(end_sequence) - page.next_sequence) as usize);
-            let piece = match self.scan(page.next_sequence, count) {
-                Err(error) if error.is_corrupt() && page.next_sequence > sequences.start => break,
+            let previous_count = page.outcomes.len();
+            page.outcomes.reserve(count.min(limit - previous_count));
+            let result = self.shared.visit_outcomes(page.next_sequence, count, |sequence, outcome| {
+                if filter.matches_outcome(&outcome) {
+                    page.outcomes.push((sequence, outcome));
+                }
+            });
+            match result {
+                Err(error) if error.is_corrupt() && page.next_sequence > sequences.start => {
+                    page.outcomes.truncate(previous_count);
+                    break;
+                }
                 result => result?,
-            };
-            let mut matches = piece.outcomes.into_iter().filter(|(_, outcome)| filter.matches_outcome(outcome));
-            page.outcomes.extend(matches.by_ref().take(limit - page.outcomes.len()));
-            page.next_sequence = matches.next().map_or(piece.next_sequence, |(sequence, _)| sequence);
+            }
+            page.next_sequence =
+                page.outcomes.get(limit).map_or(page.next_sequence + count as u64, |(sequence, _)| *sequence);
+            page.outcomes.truncate(limit);
             read_count += count;
         }
         Ok(page)
