@@ -42,6 +42,8 @@ That settlement first took the least token that any replica named. In seed 71027
 
 Every vote after a certificate's round is for its request, and one of its voters has an intact disk. So the certified request is in the last round that any replica shows. If
 the unknown votes can complete a certificate for two requests, as in 2-2 with a silent fifth executor that nobody excluded, both runs leave the same disks. The token is then null, which an export reports.
+The first version counted every executor without a vote as unknown. An independent tester (a model) then found 27 null tokens in 1,192 landings under partitions alone. Now each reply names the
+first pin on which its process has cast all of that executor's votes, so only a restart leaves a vote unknown. Storing that in the replica instead would let a clone's original deny the clone's vote.
 Three matching votes also end the wait for an executor that is down.
 
 ## No needless signature

@@ -33,6 +33,9 @@ impl<D: Driver> Node<D> {
         self.query_shards(ShardInput::Activate).await;
         let followed_slot = self.recovery.blocks.lock().get_followed_block().slot;
         self.activate_spending(followed_slot);
+        // A clone's votes count until its fence.
+        let newest_slot = self.feed_slot.load(Ordering::Relaxed).max(self.ledger_slot.load(Ordering::Relaxed));
+        self.recovery.start_witnessing(newest_slot.max(followed_slot) + self.cluster.settings.fence_slots + 1);
         self.is_ready.store(true, Ordering::Release);
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 
 use parking_lot::{Mutex, RwLock};
-use quorate_types::{IntentKey, MAX_EXECUTOR_COUNT, Outcome};
+use quorate_types::{IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
 use quorate_wire::{InheritedDamage, StorePosition};
 
 use crate::claims::Claims;
@@ -29,6 +29,8 @@ pub struct RecoveryState {
     pub(crate) repaired_keys: Mutex<Vec<IntentKey>>,
     /// The provisional landings that the audit's last round has left undecided.
     pub undecided_landing_count: AtomicUsize,
+    /// See [`TransferReply::first_witnessed_pin`](quorate_wire::TransferReply::first_witnessed_pin).
+    first_witnessed_pin: Mutex<Option<Slot>>,
     pub history: Mutex<HistoryCopy>,
     pub gap: HistoryGap,
     pub(crate) claims: Mutex<Claims>,
@@ -49,6 +51,7 @@ impl RecoveryState {
             provisional_keys: Mutex::default(),
             repaired_keys: Mutex::default(),
             undecided_landing_count: AtomicUsize::default(),
+            first_witnessed_pin: Mutex::default(),
             history: Mutex::new(HistoryCopy::new(min_history_count)),
             gap: HistoryGap::new(min_gap_count),
             claims: Mutex::default(),
@@ -66,6 +69,20 @@ impl RecoveryState {
         *self.is_import_allowed.write().await = false;
         *self.logged_requests.lock() = LoggedRequests::default();
         self.provisional_keys.lock().clear();
+    }
+
+    /// Reports that no vote of an earlier process counts on the pins from `slot` on.
+    pub fn start_witnessing(&self, slot: Slot) {
+        *self.first_witnessed_pin.lock() = Some(slot);
+    }
+
+    /// Reports that a peer's replica is about to replace the record that showed this executor's vote on `pinned_slot`.
+    pub(crate) fn forget_votes(&self, pinned_slot: Slot) {
+        self.first_witnessed_pin.lock().iter_mut().for_each(|slot| *slot = (pinned_slot + 1).max(*slot));
+    }
+
+    pub(crate) fn get_first_witnessed_pin(&self) -> Slot {
+        self.first_witnessed_pin.lock().unwrap_or(Slot::MAX)
     }
 
     pub fn has_inherited_hash(&self, compute_hash: impl FnOnce() -> u64) -> bool {

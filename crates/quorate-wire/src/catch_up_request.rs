@@ -66,6 +66,8 @@ pub struct TransferReply {
     pub settled_hashes: Vec<u64>,
     /// The source is active, and has not inherited one of the selected hashes on a disk that may be stale.
     pub is_witness: bool,
+    /// The source's process has cast all of that executor's votes on the pins from this one on, and its replicas show them.
+    pub first_witnessed_pin: Slot,
 }
 
 /// What a source syncs before it replies.

@@ -6,6 +6,9 @@ use crate::History;
 use crate::history::{IntentHistory, StopEvent};
 use crate::ledger::LandedTransaction;
 
+/// A process cannot rule out a predecessor's vote on a pin within the fence of its start. No scenario has a longer fence.
+const WITNESS_DELAY_SLOTS: u64 = 64;
+
 /// Returns the tokens that have asked for exactly the bytes of `landing`.
 pub(crate) fn list_tokens(intent: &IntentHistory, landing: &LandedTransaction) -> Vec<Option<TokenId>> {
     let calls = intent.calls.iter().filter(|call| !call.is_query && landing.transaction.is_built_from(&call.request));
@@ -29,6 +32,15 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
     let tokens = list_tokens(intent, landing);
     if let Some(token) = intent.stored_tokens.iter().find(|&&token| !tokens.contains(&Some(token))) {
         return Err(format!("an outcome has token={token:?}, expected one of {tokens:?}"));
+    }
+    let is_null = |(_, row): &(ExecutorIndex, Outcome)| row.details.token.is_none();
+    if history.restarted.is_empty() && tokens.iter().all(Option::is_some) && intent.exported_rows.iter().any(is_null) {
+        let is_witnessed = history.ready_times_us.last().is_some_and(|&time_us| {
+            landing.transaction.pinned_slot > history.ledger.get_newest_slot(time_us) + WITNESS_DELAY_SLOTS
+        });
+        if is_witnessed {
+            return Err(format!("landing={landing:?} has no token, although no executor has restarted"));
+        }
     }
     if let Some(certified_token) = find_certified_token(intent, landing)
         && let Some(token) = intent.stored_tokens.iter().find(|&&token| Some(token) != certified_token)

@@ -4,7 +4,7 @@
 //! least one of its voters has an intact disk. So a certified request is among those of the last round that any replica shows.
 
 use quorate_rules::Quorums;
-use quorate_types::{ExecutorSet, LastVote, Outcome};
+use quorate_types::{ExecutorSet, LastVote, Outcome, RequestMetadata};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Attribution<'a> {
@@ -16,7 +16,12 @@ pub(super) enum Attribution<'a> {
     Ambiguous,
 }
 
-pub(super) fn attribute_landing<'a>(quorums: &Quorums, replicas: &'a [Outcome]) -> Attribution<'a> {
+/// The replicas of `witnesses` show every vote that those executors have cast in the last round.
+pub(super) fn attribute_landing<'a>(
+    quorums: &Quorums,
+    replicas: &'a [Outcome],
+    witnesses: ExecutorSet,
+) -> Attribution<'a> {
     let get_round = |replica: &Outcome| replica.details.vote.map(|vote| vote.round);
     let last_round = replicas.iter().map(get_round).max().flatten();
     let has_request = |replica: &&Outcome| replica.action_hash.is_some() && get_round(replica) == last_round;
@@ -32,7 +37,7 @@ pub(super) fn attribute_landing<'a>(quorums: &Quorums, replicas: &'a [Outcome]) 
                 !quorum.contains((*voter).into())
                     || replica.has_same_request(candidate) && (*excluded & quorum).is_empty()
             };
-            votes.iter().all(is_compatible)
+            votes.iter().all(is_compatible) && (votes.is_empty() || ((quorum & witnesses) - known_voters).is_empty())
         })
     };
     for &candidate in &candidates {
@@ -49,4 +54,15 @@ pub(super) fn attribute_landing<'a>(quorums: &Quorums, replicas: &'a [Outcome]) 
         Some(first) if viable.all(|other| other.has_same_request(first)) => Attribution::Unrivaled(first),
         _ => Attribution::Ambiguous,
     }
+}
+
+/// Returns the id, and the label and the strategy as far as all requests in `replicas` have the same.
+pub(super) fn find_common_metadata(replicas: &[Outcome]) -> RequestMetadata {
+    let find_common = |get_field: fn(&RequestMetadata) -> Option<&str>| {
+        let requests = replicas.iter().map(|replica| &replica.details.metadata).filter(|metadata| !metadata.is_empty());
+        requests.map(get_field).reduce(|first, other| first.filter(|_| first == other))?
+    };
+    let (label, strategy) = (find_common(RequestMetadata::get_label), find_common(RequestMetadata::get_strategy));
+    let create_metadata = |intent_id| RequestMetadata::new(intent_id, label, strategy);
+    find_common(RequestMetadata::get_intent_id).map(create_metadata).unwrap_or_default()
 }

@@ -120,7 +120,11 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
         for (landing, stored) in &mut landings {
             let hash = H::Driver::hash_key(landing.key);
             let evidence = Vec::from_iter(replies.iter().map(|reply| reply.to_evidence(stored, hash)));
-            let verdict = rules.decide_verdict(stored, &evidence, &mut landing.suspected_us, now_us);
+            let own_pin = (cluster.get_own_index(), host.get_recovery_state().get_first_witnessed_pin());
+            let witnessed_pins = replies.iter().map(|reply| (reply.peer, reply.first_witnessed_pin)).chain([own_pin]);
+            let find_witnesses =
+                |pin| witnessed_pins.filter(|&(_, first)| first <= pin).map(|(index, _)| index).collect();
+            let verdict = rules.decide_verdict(stored, &evidence, find_witnesses, &mut landing.suspected_us, now_us);
             if matches!(verdict, Verdict::Suspected | Verdict::Foreign(_))
                 && !std::mem::replace(&mut landing.has_raised_alarm, true)
             {
@@ -151,6 +155,8 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
         let TransferResult { reply, replicas, .. } =
             Transfer::new(self.host, peer, selection).run(&mut stream, sender).await?;
         Ok(PeerReplicas {
+            peer,
+            first_witnessed_pin: reply.first_witnessed_pin,
             replicas: replicas.into_iter().map(|replica| (replica.key, replica)).collect(),
             settled_hashes: reply.settled_hashes.into_iter().filter(|_| reply.is_witness).collect(),
             inert_end_slot: Some(reply.status.retention_watermark)
@@ -163,6 +169,8 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
 
 /// What one peer has of the landings of a round.
 struct PeerReplicas {
+    peer: ExecutorIndex,
+    first_witnessed_pin: u64,
     replicas: BTreeMap<IntentKey, Outcome>,
     /// The key hashes for which the peer is active, and has neither an unfinished intent nor a damaged record.
     settled_hashes: BTreeSet<u64>,

@@ -4,9 +4,9 @@
 //! the action's hash, and at least one voter's disk is intact. So a landing is foreign if no executor knows that hash.
 
 use quorate_rules::Quorums;
-use quorate_types::{Outcome, OutcomeDetails};
+use quorate_types::{ExecutorSet, Outcome, OutcomeDetails, Slot};
 
-use super::attribution::{Attribution, attribute_landing};
+use super::attribution::{Attribution, attribute_landing, find_common_metadata};
 
 /// A quorum includes a voter, but that disk may be stale. So an alarm waits this long for the peers beyond a quorum.
 const PEER_TIMEOUT_US: u64 = 30_000_000;
@@ -46,11 +46,12 @@ pub(super) fn is_conclusive(replica: &Outcome) -> bool {
 
 impl VerdictRules<'_> {
     /// `evidence` has an element for each peer that has replied. `suspected_us` is when a quorum first held the landing
-    /// without an action hash.
+    /// without an action hash. `find_witnesses` returns the executors whose replicas show all their votes on a pin.
     pub fn decide_verdict(
         &self,
         stored: &Outcome,
         evidence: &[Evidence],
+        find_witnesses: impl FnOnce(Slot) -> ExecutorSet,
         suspected_us: &mut Option<u64>,
         now_us: u64,
     ) -> Verdict {
@@ -87,7 +88,8 @@ impl VerdictRules<'_> {
             return Verdict::Final(outcome);
         }
         let is_complete = replicas.len() + dropped_count > self.peer_count;
-        let request = match attribute_landing(self.quorums, &replicas) {
+        let witnesses = outcome.pinned_slot.map_or(ExecutorSet::EMPTY, find_witnesses);
+        let request = match attribute_landing(self.quorums, &replicas, witnesses) {
             // An executor has seen the certificate, but has not built the request.
             _ if !outcome.voters.is_empty() && (is_complete || outcome.details.charge.is_some()) => {
                 outcome.details.clone()
@@ -98,7 +100,9 @@ impl VerdictRules<'_> {
             }
             _ if !is_complete => return Verdict::Provisional(Outcome { is_provisional: true, ..outcome }),
             Attribution::Unrivaled(replica) if dropped_count == 0 => replica.details.clone(),
-            Attribution::Unrivaled(_) | Attribution::Ambiguous => OutcomeDetails::default(),
+            Attribution::Unrivaled(_) | Attribution::Ambiguous => {
+                OutcomeDetails { metadata: find_common_metadata(&replicas), ..OutcomeDetails::default() }
+            }
         };
         let OutcomeDetails { token, metadata, charge, .. } = request;
         outcome.details = OutcomeDetails { token, metadata, charge, vote: None, ..outcome.details };
@@ -108,16 +112,17 @@ impl VerdictRules<'_> {
 
 #[cfg(test)]
 mod tests {
-    use quorate_types::{ActionHash, BlockTime, ExecutorSet, IntentKey, LastVote, RequestMetadata, Signature, TokenId};
+    use quorate_types::{ActionHash, BlockTime, IntentKey, LastVote, RequestMetadata, Signature, TokenId};
 
     use super::*;
 
     /// The outcome of a `b`lock's reader, a `c`ertificate's holder, or a peer that has found it `f`oreign. `x` and `y` are
-    /// first votes for those tokens, `p` and `q` the same but excluding the last executor, and `Y` is a second vote.
+    /// first votes for those tokens, `p` and `q` the same but excluding the last executor, and `Y` is a second vote. A `w`itness
+    /// is a block's reader that knows that it has not voted.
     fn create_outcome((index, kind): (usize, char)) -> Outcome {
         let mut outcome = Outcome::from_landing(IntentKey([1; 16]), Signature([2; 64]), BlockTime::default());
         if let Some((_, name)) = "cxypqY".chars().zip("cxyxyy".chars()).find(|(other, _)| *other == kind) {
-            outcome.action_hash = Some(ActionHash(3));
+            (outcome.action_hash, outcome.pinned_slot) = (Some(ActionHash(3)), Some(1));
             outcome.details.token = Some(TokenId::from_name(&name.to_string()));
             outcome.details.metadata = RequestMetadata::new("id", None, None);
             let excluded = ExecutorSet::from_iter("pq".contains(kind).then_some(4));
@@ -138,15 +143,16 @@ mod tests {
             _ => Some(Evidence::Replica(outcome)),
         };
         let evidence = Vec::from_iter(kinds.chars().zip(&outcomes).skip(1).filter_map(to_evidence));
-        let quorums = Quorums::new(5);
+        let (quorums, witnesses) = (Quorums::new(5), kinds.match_indices('w').map(|(index, _)| index).collect());
         let (rules, mut suspected_us) = (VerdictRules { quorums: &quorums, peer_count: 4 }, None);
         [5, 5 + PEER_TIMEOUT_US].map(|now_us| {
-            match rules.decide_verdict(&outcomes[0], &evidence, &mut suspected_us, now_us) {
+            match rules.decide_verdict(&outcomes[0], &evidence, |_| witnesses, &mut suspected_us, now_us) {
                 Verdict::Provisional(outcome) if outcome.is_provisional => "undecided".to_owned(),
                 Verdict::Suspected => "suspected".to_owned(),
                 Verdict::Foreign(outcome) if !outcome.is_provisional => "foreign".to_owned(),
                 Verdict::Final(outcome) if outcome.is_slot_bound => "expired".to_owned(),
                 Verdict::Final(outcome) if !outcome.is_provisional => {
+                    assert_eq!(outcome.details.metadata.get_intent_id(), Some("id"));
                     let is_named = |name: &&str| outcome.details.token == Some(TokenId::from_name(name));
                     ["c", "x", "y"].into_iter().find(is_named).unwrap_or("null").to_owned()
                 }
@@ -188,6 +194,8 @@ mod tests {
             ("ppyyb", "y"),
             ("ppqqb", least),
             ("xxyyb", "null"),
+            ("xxyyw", least),
+            ("xxybw", "x"),
             ("xxbbd", "null"),
             ("xxbb", "undecided"),
             ("xxbbu", "undecided"),

@@ -33,7 +33,8 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
 
 /// The shards wait for their look-ups of these keys, so the outcomes bypass them.
 async fn repair_outcomes(host: &impl Host, mut outcomes: Vec<Outcome>) {
-    if outcomes.iter().any(|outcome| outcome.is_provisional) {
+    if let Some(slot) = outcomes.iter().filter(|outcome| outcome.is_provisional).map(|outcome| outcome.slot).max() {
+        host.get_recovery_state().forget_votes(slot);
         // This executor may be a voter.
         let mut intents = host.list_unfinished_intents().await;
         intents.sort_unstable_by_key(|intent| intent.terms.key);

@@ -71,7 +71,8 @@ fn create_source_error() -> io::Error {
 
 /// The outcomes that are sent afterwards include all that the reply claims.
 async fn create_reply(host: &impl Host) -> TransferReply {
-    TransferReply { status: host.create_reply().await, settled_hashes: Vec::new(), is_witness: false }
+    let status = host.create_reply().await;
+    TransferReply { status, settled_hashes: Vec::new(), is_witness: false, first_witnessed_pin: Slot::MAX }
 }
 
 async fn send_state<H: Host>(
@@ -193,6 +194,7 @@ async fn send_replicas<H: Host>(
         (reply.settled_hashes, reply.is_witness) = Default::default();
     }
     reply.status.retention_watermark = host.get_view().retention_watermark;
+    reply.first_witnessed_pin = host.get_recovery_state().get_first_witnessed_pin();
     Ok(reply)
 }
 

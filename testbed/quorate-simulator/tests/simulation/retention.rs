@@ -214,20 +214,19 @@ fn landing_that_every_voter_overlooks_until_the_retention_has_passed_raises_no_a
     finish_run(&mut world);
 }
 
-/// E has known the landing only from its block, and answers a query of each voter after those have dropped it.
+/// E has known the landing only from its block, and answers A's delayed request after the voters have dropped it.
 #[test]
 fn voters_do_not_store_a_dropped_landing_again() {
     let settings = Settings { executors_without_audit: to_set(&[E]), ..create_settings() };
     let mut world = start_world(Settings { retention_slots: Some(settings.lifetime_slots + 1), ..settings });
-    let loss = drop_messages(&mut world, &[A, B, C, D], &[E]);
+    drop_messages(&mut world, &[B, C, D], &[E]);
+    let (start_us, delay_us) = (world.get_time_us(), 8 * SECOND);
+    world.apply_fault(FaultKind::MessageDelay { peers: to_set(&[E]), delay_us }.with_targets([A]));
     let call = world.fire_trigger(&Trigger { flags: SLOT_BOUND, ..create_trigger(A) });
     await_outcome(&mut world, call);
     assert!(world.wait_until(TIMEOUT_US, |world| ALL.map(|index| world.list_outcomes(index).len()) == [0, 0, 0, 0, 1]));
-    world.undo_fault(loss);
-    for index in [A, B, C, D] {
-        world.fire_trigger(&Trigger { is_query: true, is_abandoned: true, ..create_trigger(index) });
-    }
-    world.run_for(100 * MS);
+    assert!(world.get_time_us() < start_us + delay_us);
+    world.run_until(start_us + delay_us + 100 * MS);
     assert_eq!(ALL.map(|index| world.list_outcomes(index).len()), [0, 0, 0, 0, 1]);
     assert_eq!(get_intent(&world).foreign_at, to_set(&[]));
 }

@@ -77,3 +77,19 @@ fn landing_whose_certificate_is_lost_gets_the_certified_token_or_none() {
         assert!(token.is_none() || token == expected, "token_names={token_names:?}");
     }
 }
+
+/// A and B vote for one token and C for the other, which permits the send. D and E could have completed either certificate.
+#[test]
+fn landing_without_a_certificate_gets_a_token_if_no_executor_has_restarted() {
+    let mut world = start_world(create_settings());
+    world.run_for(5 * SECOND);
+    drop_messages(&mut world, &[A, B, C], &[D, E]);
+    drop_messages(&mut world, &[C], &[B]);
+    land_equal_requests(&mut world, [A, C], ["first", "second"]);
+    drop_messages(&mut world, &ALL, &ALL);
+    world.run_for(4 * SECOND);
+    assert_eq!(get_intent(&world).certified_versions, []);
+    let tokens = ALL.map(|index| world.list_outcomes(index)[0].get_final_token());
+    assert!(tokens[0].is_some() && tokens == [tokens[0]; 5], "tokens={tokens:?}");
+    finish_run(&mut world);
+}
