@@ -31,6 +31,8 @@ executor knew the result. Raising the watermark, in contrast, is always safe, be
 5. Any known intent stays until the executor has verified the blocks through its expiry.
 6. A store drops only the landings of verified blocks, and never takes a provisional one of those again. In seed 32000300, found after rules 1 to 5, every voter dropped a landing and got it back from
    the one executor that knew it only from its block. All five then raised the alarm.
+7. A start can store a dropped landing again too, from a block or from such a replica (seeds 2027035522 and 2027039364). So no alarm is raised for a landing before the watermark that any executor had from its disk
+   and its sources. Suppressing it below the present watermark would be simpler, but would hide every theft during an outage that outlasts the retention.
 
 The cost of rule 2 is that one executor's short retention makes all answer 410 for old ids without an outcome. That already happened at each executor's next start.
 Rule 4 marks all earlier periods as incomplete, but needs a member to miss an outcome for the grace and `lifetime_slots` and 16 more slots.

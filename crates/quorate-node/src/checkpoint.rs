@@ -83,7 +83,9 @@ impl<D: Driver> Node<D> {
         let block = self.recovery.blocks.lock().find_block(decided_slot.filter(|_| is_ready)?)?.min(verified);
         // Each shard has then published the closes that preceded the tracker's reply.
         self.query_shards(ShardInput::Flush).await;
-        Some(self.find_earliest_close_time().map_or(block, |close_block| close_block.min(block)))
+        let block = self.find_earliest_close_time().map_or(block, |close_block| close_block.min(block));
+        // A member that has been removed meanwhile discards its closes past the retention.
+        self.get_view().members.contains(self.cluster.get_own_index()).then_some(block)
     }
 
     /// Syncs the progress with at least these values. Every shard then has its retention watermark,

@@ -496,6 +496,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.tasks.push_back(Task::ScanBlocks { followed_slot: followed.slot });
                 }
                 Effect::Activate => {
+                    let start_watermark = self.tracker.get_persistent_state().retention_watermark;
+                    *self.node.recovery.start_watermark.lock() = Some(start_watermark);
                     // A log that was rolled back has a lower watermark than the store has applied. The watermark never
                     // falls again, so the state feed, whose slots are verified, bounds the reported final slot.
                     let feed_slot = self.node.feed_slot.load(Ordering::Relaxed);

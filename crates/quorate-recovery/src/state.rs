@@ -31,6 +31,8 @@ pub struct RecoveryState {
     pub undecided_landing_count: AtomicUsize,
     /// See [`TransferReply::first_witnessed_pin`](quorate_wire::TransferReply::first_witnessed_pin).
     first_witnessed_pin: Mutex<Option<Slot>>,
+    /// The watermark of the own disk and of the start's sources, from the activation on. The activation raises it further.
+    pub start_watermark: Mutex<Option<Slot>>,
     pub history: Mutex<HistoryCopy>,
     pub gap: HistoryGap,
     pub(crate) claims: Mutex<Claims>,
@@ -52,6 +54,7 @@ impl RecoveryState {
             repaired_keys: Mutex::default(),
             undecided_landing_count: AtomicUsize::default(),
             first_witnessed_pin: Mutex::default(),
+            start_watermark: Mutex::default(),
             history: Mutex::new(HistoryCopy::new(min_history_count)),
             gap: HistoryGap::new(min_gap_count),
             claims: Mutex::default(),

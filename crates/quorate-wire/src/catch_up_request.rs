@@ -68,6 +68,8 @@ pub struct TransferReply {
     pub is_witness: bool,
     /// The source's process has cast all of that executor's votes on the pins from this one on, and its replicas show them.
     pub first_witnessed_pin: Slot,
+    /// The retention may have dropped the landings before this slot, and the source's start may have stored them again.
+    pub start_watermark: Slot,
 }
 
 /// What a source syncs before it replies.

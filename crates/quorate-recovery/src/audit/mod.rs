@@ -117,6 +117,9 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
         }
         let rules = VerdictRules { quorums: &cluster.quorums, peer_count: cluster.peers.len() };
         let (now_us, mut changed, mut foreign_keys) = (host.get_driver().get_monotonic_us(), Vec::new(), Vec::new());
+        // A voter that has dropped a landing and copied it again no longer has its vote.
+        let own_watermark = host.get_recovery_state().start_watermark.lock().unwrap_or(0);
+        let min_alarm_slot = replies.iter().map(|reply| reply.start_watermark).fold(own_watermark, u64::max);
         for (landing, stored) in &mut landings {
             let hash = H::Driver::hash_key(landing.key);
             let evidence = Vec::from_iter(replies.iter().map(|reply| reply.to_evidence(stored, hash)));
@@ -126,6 +129,7 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
                 |pin| witnessed_pins.filter(|&(_, first)| first <= pin).map(|(index, _)| index).collect();
             let verdict = rules.decide_verdict(stored, &evidence, find_witnesses, &mut landing.suspected_us, now_us);
             if matches!(verdict, Verdict::Suspected | Verdict::Foreign(_))
+                && stored.slot >= min_alarm_slot
                 && !std::mem::replace(&mut landing.has_raised_alarm, true)
             {
                 foreign_keys.push(landing.key);
@@ -156,6 +160,7 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
             Transfer::new(self.host, peer, selection).run(&mut stream, sender).await?;
         Ok(PeerReplicas {
             peer,
+            start_watermark: reply.start_watermark,
             first_witnessed_pin: reply.first_witnessed_pin,
             replicas: replicas.into_iter().map(|replica| (replica.key, replica)).collect(),
             settled_hashes: reply.settled_hashes.into_iter().filter(|_| reply.is_witness).collect(),
@@ -171,6 +176,7 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
 struct PeerReplicas {
     peer: ExecutorIndex,
     first_witnessed_pin: u64,
+    start_watermark: u64,
     replicas: BTreeMap<IntentKey, Outcome>,
     /// The key hashes for which the peer is active, and has neither an unfinished intent nor a damaged record.
     settled_hashes: BTreeSet<u64>,

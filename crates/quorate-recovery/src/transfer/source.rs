@@ -72,7 +72,13 @@ fn create_source_error() -> io::Error {
 /// The outcomes that are sent afterwards include all that the reply claims.
 async fn create_reply(host: &impl Host) -> TransferReply {
     let status = host.create_reply().await;
-    TransferReply { status, settled_hashes: Vec::new(), is_witness: false, first_witnessed_pin: Slot::MAX }
+    TransferReply {
+        status,
+        settled_hashes: Vec::new(),
+        is_witness: false,
+        first_witnessed_pin: Slot::MAX,
+        start_watermark: 0,
+    }
 }
 
 async fn send_state<H: Host>(
@@ -194,6 +200,8 @@ async fn send_replicas<H: Host>(
         (reply.settled_hashes, reply.is_witness) = Default::default();
     }
     reply.status.retention_watermark = host.get_view().retention_watermark;
+    reply.start_watermark =
+        host.get_recovery_state().start_watermark.lock().unwrap_or(reply.status.retention_watermark);
     reply.first_witnessed_pin = host.get_recovery_state().get_first_witnessed_pin();
     Ok(reply)
 }

@@ -22,6 +22,8 @@ impl Voting {
         let have_members_passed = awaited.is_empty() && view.synced_members.contains(own_index);
         let is_refusal_settled = match self.records.get_refusal_state().map(|state| state.accepted.as_ref()) {
             None => true,
+            // Its checkpoint stays until a join, which copies the members' closes.
+            Some(_) if !view.members.contains(own_index) => true,
             Some(None) => have_members_passed,
             Some(Some(proposal)) => {
                 let slot = proposal.value.block.slot;

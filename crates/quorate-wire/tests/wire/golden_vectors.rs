@@ -306,7 +306,13 @@ fn encodings_match_the_golden_vectors() {
         retention_watermark: 17,
         stops: create_stop_history(),
     };
-    let reply = TransferReply { status, settled_hashes: vec![18], is_witness: true, first_witnessed_pin: 19 };
+    let reply = TransferReply {
+        status,
+        settled_hashes: vec![18],
+        is_witness: true,
+        first_witnessed_pin: 19,
+        start_watermark: 20,
+    };
     let (request_hash, action_hash) = create_request().compute_hashes();
     encodings.extend([
         ("full_header", full_header),

@@ -1,6 +1,8 @@
 //! A retention that only some executors have.
 
-use quorate_simulator::{ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology};
+use quorate_simulator::{
+    ActionKind, ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology,
+};
 use quorate_types::{Answer, Priority, RequestFlags, TokenId};
 
 use crate::fixture::*;
@@ -229,4 +231,45 @@ fn voters_do_not_store_a_dropped_landing_again() {
     world.run_until(start_us + delay_us + 100 * MS);
     assert_eq!(ALL.map(|index| world.list_outcomes(index).len()), [0, 0, 0, 0, 1]);
     assert_eq!(get_intent(&world).foreign_at, to_set(&[]));
+}
+
+/// E knows the landing only from its block. Each voter drops it, and two then copy E's replica to empty disks.
+#[test]
+fn dropped_landing_that_starts_have_copied_again_raises_no_alarm() {
+    let settings = Settings { executors_without_audit: to_set(&[E]), ..create_settings() };
+    let mut world = start_world(Settings { retention_slots: Some(settings.lifetime_slots + 1), ..settings });
+    drop_messages(&mut world, &[A, B, C, D], &[E]);
+    let call = world.fire_trigger(&Trigger { flags: SLOT_BOUND, ..create_trigger(A) });
+    await_outcome(&mut world, call);
+    assert!(world.wait_until(TIMEOUT_US, |world| ALL.map(|index| world.list_outcomes(index).len()) == [0, 0, 0, 0, 1]));
+    for index in [A, B] {
+        restart_executor(&mut world, index, FaultKind::Wipe);
+    }
+    [A, B].into_iter().for_each(|index| await_activation(&mut world, index));
+    kill_executors(&mut world, &[C, D]);
+    assert_eq!([A, B].map(|index| world.list_outcomes(index).len()), [1, 1]);
+    world.run_for(35 * SECOND);
+    assert_eq!(get_intent(&world).foreign_at, to_set(&[]));
+}
+
+#[test]
+fn removed_member_forgets_its_closes_past_the_retention() {
+    let settings = create_settings();
+    let mut world = start_world(Settings { retention_slots: Some(settings.lifetime_slots + 1), ..settings });
+    let trigger =
+        Trigger { flags: SLOT_BOUND, action: ActionKind::HealthyLiquidation, is_abandoned: true, ..create_trigger(A) };
+    world.fire_trigger(&trigger);
+    assert!(
+        world.wait_until(TIMEOUT_US, |world| get_intent(world).acceptances.iter().any(|acceptance| acceptance.0 == E))
+    );
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    refuse_intent(&mut world, A, 1);
+    assert!(
+        world.wait_until(TIMEOUT_US, |world| world.list_outcomes(A).iter().all(|outcome| outcome.key != get_key()))
+    );
+    assert_eq!(world.get_unfinished_count(), 1);
+    world.undo_fault(partition);
+    assert!(world.wait_until(5 * SECOND, |world| world.get_unfinished_count() == 0));
+    assert!(!get_members(&world, A).contains(E));
+    finish_run(&mut world);
 }
