@@ -27,7 +27,7 @@ executor knew the result. Raising the watermark, in contrast, is always safe, be
 1. A refusal is final only once every member has accepted it. That deletes the abstention, the abstainer count in a proposal's rank, and the stall between two provers.
 2. Each executor adopts the highest watermark of any peer, instead of a majority's. Otherwise one member past its retention would block an id for ever.
 3. A closed intent stays, and holds the checkpoint, until every member of the epoch reports a synced watermark past its pin. Later members copy that watermark, so no later view accepts a value.
-4. An accepted value may have become final before that. Its holder asks for the outcome. If none comes, it raises the watermark past the value's slot, and all exports report the period.
+4. An accepted value may have become final before that. Its holder asks for the outcome. If none comes, it marks the value's block as doubtful, and its exports report a period that includes it.
 5. Any known intent stays until the executor has verified the blocks through its expiry.
 6. A store drops only the landings of verified blocks, and never takes a provisional one of those again. In seed 32000300, found after rules 1 to 5, every voter dropped a landing and got it back from
    the one executor that knew it only from its block. All five then raised the alarm.
@@ -35,7 +35,8 @@ executor knew the result. Raising the watermark, in contrast, is always safe, be
    and its sources. Suppressing it below the present watermark would be simpler, but would hide every theft during an outage that outlasts the retention.
 
 The cost of rule 2 is that one executor's short retention makes all answer 410 for old ids without an outcome. That already happened at each executor's next start.
-Rule 4 marks all earlier periods as incomplete, but needs a member to miss an outcome for the grace and `lifetime_slots` and 16 more slots.
+Rule 4 first raised the watermark past the value's slot, which needed no new state. That looked rare and harmless, and was neither: an independent tester (a model) settled ids at the edge during a 9 s outage, which
+cut the whole cluster's retention to seconds. Storing the value once all members hold it would avoid even the doubt. But members that had already exported without it can get it back from a start's source.
 
 ## A false alarm that no rule prevents
 

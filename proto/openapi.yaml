@@ -753,6 +753,8 @@ components:
         submitted_count: { type: integer, minimum: 0 }
         failed_count: { type: integer, minimum: 0 }
         retained_since_ms: { type: [integer, "null"], minimum: 0 }
+        doubtful_since_ms: { type: [integer, "null"], minimum: 0 }
+        doubtful_through_ms: { type: [integer, "null"], minimum: 0 }
         error_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         last_mismatch_field: { type: [string, "null"] }
         last_mismatch_time_ms: { type: [integer, "null"], minimum: 0 }

@@ -77,6 +77,8 @@ impl StatusSources<'_> {
             disk_total_bytes: disk_space.total_bytes,
             damaged_outcome_count: (driver.disk.store.count_damaged_records() + self.node.count_inherited_hashes())
                 as u64,
+            doubtful_since_ms: self.tracker.get_persistent_state().doubtful_blocks.map(|[first, _]| first.time_ms),
+            doubtful_through_ms: self.tracker.get_persistent_state().doubtful_blocks.map(|[_, last]| last.time_ms),
             provisional_landing_count: self.node.count_undecided_landings() as u64,
             log_backlog_ms: to_ms(log_backlog_us as i64),
             peers: cluster.peers.iter().map(|peer| self.collect_peer_status(&counters, peer)).collect(),

@@ -126,8 +126,8 @@ pub enum RouterInput<W> {
         members: ExecutorSet,
         waited_us: u64,
     },
-    /// See [`Effects::demanded_watermark`](quorate_voting::Effects::demanded_watermark).
-    DemandedWatermark(Slot),
+    /// See [`Effects::doubtful_blocks`](quorate_voting::Effects::doubtful_blocks).
+    DoubtfulBlock(BlockTime),
     /// Appends the present progress, raised to these values.
     AppendCheckpoint {
         /// The coverage that a sync of the store has completed, and that sync's count of outcomes.

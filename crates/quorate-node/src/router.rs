@@ -260,7 +260,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::AwaitedMembers { members, waited_us } => {
                 self.tracker.handle_awaited_members(now_us, members, waited_us)
             }
-            RouterInput::DemandedWatermark(slot) => self.tracker.raise_retention_watermark(slot),
+            RouterInput::DoubtfulBlock(block) => self.tracker.add_doubtful_blocks([block; 2]),
             RouterInput::Document(document) => {
                 self.tracker.set_document(document.lineage.clone());
                 self.documents.set_document(document);

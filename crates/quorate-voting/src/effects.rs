@@ -2,7 +2,7 @@
 
 use quorate_rules::{CertifiedTransaction, LogSequence};
 use quorate_spending::SpendingMeter;
-use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, IntentKey, Slot};
+use quorate_types::{ActionHash, BlockTime, ExecutorIndex, ExecutorSet, IntentKey};
 use quorate_wire::{Delivery, LogRecord, Lookup, Message};
 
 use crate::Event;
@@ -29,8 +29,8 @@ pub struct Effects {
     pub events: Vec<(IntentKey, Event)>,
     /// The members that a proven refusal lacks, each with the longest wait in microseconds.
     pub awaited_members: Vec<(ExecutorIndex, u64)>,
-    /// The retention watermark that an intent needs before it can leave memory.
-    pub demanded_watermark: Option<Slot>,
+    /// The blocks of the accepted refusals that have left memory without an outcome.
+    pub doubtful_blocks: Vec<BlockTime>,
     /// The values of each cap for which this executor refuses to vote.
     pub exceeded_caps: Vec<(IntentKey, String)>,
 }
@@ -44,7 +44,7 @@ impl Effects {
             transactions: Vec::new(),
             events: Vec::new(),
             awaited_members: Vec::new(),
-            demanded_watermark: None,
+            doubtful_blocks: Vec::new(),
             exceeded_caps: Vec::new(),
         }
     }

@@ -91,6 +91,7 @@ pub struct CatchUpReply {
     pub followed: BlockTime,
     pub verified: BlockTime,
     pub retention_watermark: Slot,
+    pub doubtful_blocks: Option<[BlockTime; 2]>,
     pub stops: StopHistory,
     /// The reply counts for a start or a join only once the requester's cluster document covers this one.
     pub document: DocumentId,

@@ -50,6 +50,9 @@ pub struct PersistentState {
     pub outcome_count: u64,
     /// Outcomes of slot-bound ids below this slot may have been dropped, here or at a peer that was copied.
     pub retention_watermark: Slot,
+    /// The first and the last block of the refusals that this disk or a source has accepted, and has left without an outcome
+    /// at the edge of the retention. One may be final, so an export reports that period.
+    pub doubtful_blocks: Option<[BlockTime; 2]>,
     pub fee_payers: FeePayerTable,
     pub inherited_damage: InheritedDamage,
     pub stops: StopHistory,

@@ -2,8 +2,10 @@
 //! at or before it, so one sample covers all such ranges.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
+use quorate_wire::PersistentState;
 
 use crate::History;
 use crate::executor::Disk;
@@ -17,7 +19,9 @@ const MAX_SAMPLED_OUTCOME_COUNT: usize = 1_000;
 pub struct ExportSample {
     pub executor: ExecutorIndex,
     pub checkpoint_slot: Slot,
+    /// An export reports the periods that reach below this slot or into `doubtful_slots`.
     retention_watermark: Slot,
+    doubtful_slots: Option<RangeInclusive<Slot>>,
     keys: BTreeSet<IntentKey>,
 }
 
@@ -28,16 +32,17 @@ impl History {
         executor: ExecutorIndex,
         disk: &Disk,
         checkpoint_slot: Slot,
-        retention_watermark: Slot,
+        state: &PersistentState,
     ) {
-        let store = &disk.store;
+        let (store, retention_watermark) = (&disk.store, state.retention_watermark);
+        let doubtful_slots = state.doubtful_blocks.map(|[first, last]| first.slot..=last.slot);
         if store.outcomes.len() > MAX_SAMPLED_OUTCOME_COUNT {
             return;
         }
         let intact = store.read_outcomes(0..store.outcomes.len());
         let damaged_keys = store.damaged.keys().map(|&index| store.outcomes[index].key);
         let keys = intact.iter().map(|outcome| outcome.key).chain(damaged_keys).collect();
-        self.export_samples.push(ExportSample { executor, checkpoint_slot, retention_watermark, keys });
+        self.export_samples.push(ExportSample { executor, checkpoint_slot, retention_watermark, doubtful_slots, keys });
         for outcome in intact.into_iter().filter(|outcome| outcome.slot < checkpoint_slot && !outcome.is_provisional) {
             let row = Outcome { voters: ExecutorSet::EMPTY, ..outcome };
             let intent = self.get_intent_mut(row.key);
@@ -69,7 +74,8 @@ pub(crate) fn check_exports(history: &History, key: IntentKey, intent: &IntentHi
             landing.slot < sample.checkpoint_slot && (!is_slot_bound || landing.slot >= sample.retention_watermark)
         });
         let is_refusal_due = intent.stored_refusals.iter().any(|refusal| {
-            let is_retained = !refusal.is_slot_bound || refusal.slot >= sample.retention_watermark;
+            let is_doubtful = sample.doubtful_slots.as_ref().is_some_and(|slots| slots.contains(&refusal.slot));
+            let is_retained = !refusal.is_slot_bound || refusal.slot >= sample.retention_watermark && !is_doubtful;
             refusal.slot < sample.checkpoint_slot && is_retained
         });
         (is_landing_due || is_refusal_due) && !sample.keys.contains(&key)

@@ -35,6 +35,7 @@ impl MembershipTracker {
             followed,
             verified,
             retention_watermark: self.progress.retention_watermark,
+            doubtful_blocks: self.progress.doubtful_blocks,
             stops: self.progress.stops,
             document: self.copies.document.id,
         }
@@ -51,6 +52,7 @@ impl MembershipTracker {
         if let Some(reply) = &reply {
             self.merge_catch_up_reply(reply);
             self.raise_retention_watermark(reply.retention_watermark);
+            reply.doubtful_blocks.into_iter().for_each(|blocks| self.add_doubtful_blocks(blocks));
         }
         self.copies.record_result(now_us, peer, reply);
     }

@@ -1,7 +1,7 @@
 //! The exchange of the retention watermarks. A refusal needs every member, so no id below any member's watermark can get
 //! one. Each executor therefore adopts the highest, or the callers of those ids would get `pending` forever.
 
-use quorate_types::{MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{BlockTime, MAX_EXECUTOR_COUNT, Slot};
 
 use super::MembershipTracker;
 
@@ -18,6 +18,15 @@ impl Watermarks {
 }
 
 impl MembershipTracker {
+    /// Extends [`PersistentState::doubtful_blocks`](quorate_wire::PersistentState::doubtful_blocks), without the ranges that
+    /// the watermark has passed.
+    pub fn add_doubtful_blocks(&mut self, blocks: [BlockTime; 2]) {
+        let ranges = self.progress.doubtful_blocks.into_iter().chain([blocks]);
+        self.progress.doubtful_blocks = ranges
+            .filter(|[_, last]| last.slot >= self.progress.retention_watermark)
+            .reduce(|[first, last], other| [first.min(other[0]), last.max(other[1])]);
+    }
+
     /// The caller has seen that the log is synced, and appends the state next.
     pub(super) fn advance_watermark(&mut self) {
         let highest_slot = self.peers.iter().map(|peer| peer.heartbeat.get_extension().retention_watermark).max();

@@ -56,7 +56,7 @@ impl<D: Driver> ShardWorker<D> {
         for (member, waited_us) in self.shard.effects.awaited_members.drain(..) {
             self.outgoing.push(RouterInput::AwaitedMembers { members: ExecutorSet::from_index(member), waited_us });
         }
-        self.outgoing.extend(self.shard.effects.demanded_watermark.take().map(RouterInput::DemandedWatermark));
+        self.outgoing.extend(self.shard.effects.doubtful_blocks.drain(..).map(RouterInput::DoubtfulBlock));
         for (waiter, reply) in self.shard.answers.drain(..) {
             self.outgoing.push(RouterInput::Reply(waiter, reply));
         }

@@ -7,7 +7,8 @@ use std::ops::Range;
 use quorate_rules::Incarnation;
 use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, Slot};
 use quorate_wire::{
-    CatchUpFrame, Clock, Log, Phase, Selection, Store, StorePosition, StoreRepair, TransferReply, TransferRequest,
+    CatchUpFrame, CatchUpReply, Clock, Log, Phase, Selection, Store, StorePosition, StoreRepair, TransferReply,
+    TransferRequest,
 };
 
 use super::create_frame_error;
@@ -110,8 +111,9 @@ async fn send_state<H: Host>(
     let mut unfinished = host.list_unfinished_intents().await;
     unfinished.iter_mut().flat_map(|intent| &mut intent.requests).for_each(|request| request.vote = None);
     pages.send_remaining_outcomes().await?;
-    // The watermark has passed every outcome and every accepted value that was dropped meanwhile.
-    reply.status.retention_watermark = reply.status.retention_watermark.max(host.get_view().retention_watermark);
+    // These cover every outcome and every accepted value that was dropped meanwhile.
+    let CatchUpReply { retention_watermark, doubtful_blocks, .. } = host.create_reply().await;
+    (reply.status.retention_watermark, reply.status.doubtful_blocks) = (retention_watermark, doubtful_blocks);
     for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
         stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
     }

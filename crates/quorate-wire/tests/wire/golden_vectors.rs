@@ -304,6 +304,7 @@ fn encodings_match_the_golden_vectors() {
         followed: create_block(299),
         verified: create_block(298),
         retention_watermark: 17,
+        doubtful_blocks: Some([290, 291].map(create_block)),
         stops: create_stop_history(),
     };
     let reply = TransferReply {

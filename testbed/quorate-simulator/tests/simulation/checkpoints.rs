@@ -2,6 +2,7 @@
 
 use quorate_simulator::{ActionKind, FaultKind, Pin, SECOND, Settings, Trigger, World};
 use quorate_types::{Answer, ExecutorIndex, RequestFlags, Slot};
+use quorate_wire::PersistentState;
 
 use crate::fixture::*;
 
@@ -110,15 +111,27 @@ fn miss_refusal_at_the_edge() -> (World, Slot) {
 #[test]
 fn checkpoint_waits_for_an_accepted_refusal_whose_pin_has_left_the_retention() {
     let (mut world, slot) = miss_refusal_at_the_edge();
-    assert_checkpoint_waits(&mut world, slot);
-    assert_eq!(world.list_outcomes(E).len(), 1);
+    let pinned_slot = get_intent(&world).stored_refusals[0].pinned_slot;
+    assert!(world.wait_until(TIMEOUT_US, |world| Some(get_state(world).retention_watermark) > pinned_slot));
+    world.run_for(SECOND);
+    assert!(world.list_outcomes(E).is_empty());
+    assert_checkpoint_stays(&mut world, slot);
+    assert_eq!((world.list_outcomes(E).len(), get_state(&world).doubtful_blocks), (1, None));
+}
+
+fn get_state(world: &World) -> &PersistentState {
+    world.find_tracker(E).unwrap().get_persistent_state()
 }
 
 #[test]
-fn watermark_passes_an_accepted_refusal_that_no_peer_supplies_before_the_checkpoint_does() {
+fn export_reports_only_the_block_of_an_accepted_refusal_that_no_peer_supplies() {
     let (mut world, slot) = miss_refusal_at_the_edge();
     assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, E) > slot));
-    assert!(world.find_tracker(E).unwrap().get_persistent_state().retention_watermark > slot);
-    assert!(get_checkpoint_slot(&world, E) < slot + 40, "the export has waited for the whole retention");
+    let get_doubtful_slots =
+        |world: &World| get_state(world).doubtful_blocks.map(|blocks| blocks.map(|block| block.slot));
+    assert_eq!(get_doubtful_slots(&world), Some([slot; 2]));
+    assert!(get_state(&world).retention_watermark + 20 < slot, "the retention has been cut short");
+    restart_executor(&mut world, E, FaultKind::PowerLoss);
+    assert_eq!(get_doubtful_slots(&world), Some([slot; 2]));
     finish_run(&mut world);
 }

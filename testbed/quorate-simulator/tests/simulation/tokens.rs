@@ -1,6 +1,6 @@
 //! Equal requests with different tokens land as one request does, and their outcome has one token.
 
-use quorate_simulator::{FaultKind, MS, SECOND, Trigger, World};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 use quorate_types::{ExecutorIndex, TokenId};
 
 use crate::collisions::start_global_world;
@@ -78,18 +78,16 @@ fn landing_whose_certificate_is_lost_gets_the_certified_token_or_none() {
     }
 }
 
-/// A and B vote for one token and C for the other, which permits the send. D and E could have completed either certificate.
+/// A and B vote for different tokens, which permits the send. C could have completed either certificate.
 #[test]
 fn landing_without_a_certificate_gets_a_token_if_no_executor_has_restarted() {
-    let mut world = start_world(create_settings());
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 3], |_, _| 10)));
     world.run_for(5 * SECOND);
-    drop_messages(&mut world, &[A, B, C], &[D, E]);
-    drop_messages(&mut world, &[C], &[B]);
-    land_equal_requests(&mut world, [A, C], ["first", "second"]);
-    drop_messages(&mut world, &ALL, &ALL);
+    drop_messages(&mut world, &[A, B], &[C]);
+    land_equal_requests(&mut world, [A, B], ["first", "second"]);
     world.run_for(4 * SECOND);
     assert_eq!(get_intent(&world).certified_versions, []);
-    let tokens = ALL.map(|index| world.list_outcomes(index)[0].get_final_token());
-    assert!(tokens[0].is_some() && tokens == [tokens[0]; 5], "tokens={tokens:?}");
+    let tokens = [A, B, C].map(|index| world.list_outcomes(index)[0].get_final_token());
+    assert!(tokens[0].is_some() && tokens == [tokens[0]; 3], "tokens={tokens:?}");
     finish_run(&mut world);
 }
