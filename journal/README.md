@@ -52,6 +52,7 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Compiling messages without solana-message](message-compiler.md)
 - [The last 3 ms at the peak](peak-latency.md)
 - [Overload that sustains itself](overload.md)
+- [Admission by priority, and the first moments of a flood](admission.md)
 - [The gateway's threads and the cost of a request](gateway.md)
 - [Traffic between regions: an acknowledged address dictionary, and one check per intent](inter-region-traffic.md)
 

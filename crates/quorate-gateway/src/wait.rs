@@ -82,6 +82,8 @@ impl Service {
     }
 
     async fn wait_for_result(&self, mut calls: CallTable, wait_for: WaitFor) -> Result<CallResult, ApiError> {
+        // Only a stream passes acknowledgements on.
+        calls.defers_acknowledgements = true;
         let mut provisional = None;
         let status = poll_fn(|context| {
             let mut poll = Poll::Pending;

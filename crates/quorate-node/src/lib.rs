@@ -247,6 +247,11 @@ impl<D: Driver> Node<D> {
         self.shard_loads.iter().map(ShardLoad::get_build_delay_us).max().unwrap_or(0)
     }
 
+    fn compute_mean_build_wait_ms(&self) -> u32 {
+        let total_us: u64 = self.shard_loads.iter().map(ShardLoad::get_build_wait_us).sum();
+        (total_us / self.shard_loads.len() as u64 / 1000) as u32
+    }
+
     /// Creates empty batches for [`Node::send_to_shards`].
     pub fn create_shard_batches<T>(&self) -> ShardBatches<T> {
         ShardBatches::new(self.settings.shard_count)

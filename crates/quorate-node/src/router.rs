@@ -385,6 +385,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             backlog_us: node.get_max_build_delay_us() + disk_backlog_us,
             disk_backlog_us,
             ledger_backlog_us: driver.get_ledger_delay().get_backlog_us(),
+            build_wait_ms: node.compute_mean_build_wait_ms(),
             outcome_count: store.synced_count,
         };
         self.advanced_us = driver.get_monotonic_us();

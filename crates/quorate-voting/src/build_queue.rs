@@ -47,15 +47,15 @@ type Heap = BinaryHeap<Reverse<QueuedBuild>>;
 pub(super) struct BuildQueue {
     /// By role and priority.
     heaps: [[Heap; Priority::COUNT]; 3],
-    /// The sum of the member counts.
-    length: usize,
+    /// The sum of the member counts of each priority.
+    pub lengths: [usize; Priority::COUNT],
     deferring_since_us: u64,
     deferring_until_us: u64,
 }
 
 impl BuildQueue {
     pub fn push(&mut self, role: BuildRole, priority: Priority, build: QueuedBuild) {
-        self.length += build.member_count;
+        self.lengths[priority.to_index()] += build.member_count;
         self.heaps[role as usize][priority.to_index()].push(Reverse(build));
     }
 
@@ -66,8 +66,9 @@ impl BuildQueue {
         let get_order = |(heap, priority): &(&mut Heap, Priority)| {
             heap.peek().map(|&build| (build.0.deadline_us <= now_us, *priority, build))
         };
-        let Reverse(build) = heaps.max_by_key(get_order)?.0.pop()?;
-        self.length -= build.member_count;
+        let (heap, priority) = heaps.max_by_key(get_order)?;
+        let Reverse(build) = heap.pop()?;
+        self.lengths[priority.to_index()] -= build.member_count;
         Some(build)
     }
 
@@ -120,7 +121,7 @@ impl BuildQueue {
     }
 
     pub fn get_length(&self) -> usize {
-        self.length
+        self.lengths.iter().sum()
     }
 
     /// Returns the delay of a queue that is long enough to be a backlog, and otherwise zero.

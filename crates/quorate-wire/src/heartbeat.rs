@@ -104,6 +104,8 @@ pub struct HeartbeatExtension {
     /// See [`View::retention_watermark`](super::View::retention_watermark). The sender's log has synced it.
     pub retention_watermark: Slot,
     pub pin_report: Option<PinReport>,
+    /// How long a new request would wait for its build, once a backlog has shown the throughput.
+    pub build_wait_ms: u32,
 }
 
 /// What an active executor on Solana tells the ingresses, which keep their default pins after the answered landings.

@@ -119,6 +119,8 @@ pub struct LocalStatus {
     pub disk_backlog_us: u64,
     /// See [`LedgerDelay::get_backlog_us`](quorate_wire::LedgerDelay::get_backlog_us).
     pub ledger_backlog_us: u64,
+    /// See [`HeartbeatExtension::build_wait_ms`].
+    pub build_wait_ms: u32,
     /// The number of outcomes that the store has synced.
     pub outcome_count: u64,
 }
@@ -371,6 +373,7 @@ impl MembershipTracker {
     fn create_heartbeat(&self, now_us: u64, receiver: ExecutorIndex) -> Heartbeat {
         let peer = &self.peers[receiver];
         let extension = HeartbeatExtension {
+            build_wait_ms: self.local.build_wait_ms,
             retention_watermark: self.watermarks.synced_slot,
             stop: self.create_stop_status(),
             candidate_digest: self.epochs.candidate_digest,

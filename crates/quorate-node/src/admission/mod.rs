@@ -6,8 +6,10 @@
 //! outcomes if the ledger's link has the backlog, and keeps the queue short. Behind overloaded peer links it rejects what
 //! would arrive too late.
 
+mod build_estimator;
 mod fair_share;
 mod path;
+mod priorities;
 mod queue_estimator;
 
 #[cfg(test)]
@@ -19,6 +21,7 @@ use quorate_wire::{CONGESTION_DELAY_US, LedgerDelay};
 
 pub(super) use self::fair_share::compute_token_budget;
 pub(super) use self::path::{PathMonitor, QuorumPath};
+pub(super) use self::priorities::PriorityAdmission;
 use self::queue_estimator::{MIN_IN_FLIGHT_COUNT, QueueEstimator};
 
 /// An overload begins when a queue has outgrown a request's budget and this length...
@@ -42,7 +45,7 @@ impl UnfinishedCounts {
 }
 
 #[derive(Default)]
-pub(super) struct Admission {
+struct Admission {
     estimator: QueueEstimator,
     /// `None` without a quorum.
     path: Option<QuorumPath>,
@@ -63,7 +66,14 @@ impl Admission {
         self.estimator.record_admission(now_us, key, timeout_us);
     }
 
+    pub fn has_standing_queue(&self, now_us: u64) -> bool {
+        self.path.is_some() && now_us < self.standing_until_us
+    }
+
     pub fn record_events(&mut self, now_us: u64, events: &[(IntentKey, Event)]) {
+        if self.estimator.is_empty() {
+            return;
+        }
         // The ledger's queue comes after the certificate. Without that queue, a late outcome means only a lost receipt.
         let awaits_outcome = self.path.is_some_and(|path| path.has_ledger_congestion);
         for (key, _) in events.iter().filter(|(_, event)| match event {
@@ -94,7 +104,9 @@ impl Admission {
         };
         let (low_us, high_us) = (target_us / 4, target_us * 2 / 3);
         let standing_us = if now_us < self.overloaded_until_us { low_us } else { budget_us.max(MIN_OVERLOAD_QUEUE_US) };
-        if path.is_congested() && queue_us >= standing_us {
+        let is_flooded =
+            path.has_cpu_congestion && path.predicted_queue_us > (budget_us * 3 / 4).max(MIN_OVERLOAD_QUEUE_US);
+        if path.is_congested() && queue_us >= standing_us || is_flooded {
             self.standing_until_us = now_us + hold_us;
             self.overloaded_until_us = self.standing_until_us;
         }
@@ -108,7 +120,7 @@ impl Admission {
         let key_limit_us = low_us + (high_us - low_us) * u64::from(key.0[15]) / 256;
         let limit_us = if now_us < self.standing_until_us { key_limit_us } else { budget_us };
         let predicted_us = self.estimator.predict_queue_us(now_us, path.round_trip_us).max(path.reported_queue_us);
-        let is_admitted = predicted_us <= limit_us.max(CONGESTION_DELAY_US);
+        let is_admitted = !is_flooded && predicted_us <= limit_us.max(CONGESTION_DELAY_US);
         // A burst after an idle interval has no recent throughput, so the prediction alone does not show an overload.
         if !is_admitted && path.is_congested() {
             self.overloaded_until_us = self.overloaded_until_us.max(now_us + OVERLOAD_HOLD_US);

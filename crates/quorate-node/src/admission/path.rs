@@ -21,6 +21,8 @@ pub struct QuorumPath {
     pub round_trip_us: u64,
     /// What the backlogs in the heartbeats add to `ledger_us`.
     pub reported_queue_us: u64,
+    /// The same for the waits that the executors predict for a new build.
+    pub predicted_queue_us: u64,
     /// Every quorum has a member whose CPU has lately been congested. All executors then share the work, and no other
     /// ingress is better.
     pub has_cpu_congestion: bool,
@@ -52,11 +54,13 @@ impl PathMonitor {
         get_link_queue_us: impl Fn(ExecutorIndex) -> u64,
     ) -> Option<QuorumPath> {
         let (mut delays_us, mut queues_us) = ([0; MAX_EXECUTOR_COUNT], [0; MAX_EXECUTOR_COUNT]);
+        let mut build_waits_us = [u64::from(local.build_wait_ms) * 1000; MAX_EXECUTOR_COUNT];
         for index in cluster.members.iter() {
             let configured_us = cluster.get_delay_us(cluster.get_own_index(), index);
             let (backlog_us, disk_us, link_queue_us) = if cluster.peers.contains(index) {
                 let PeerStatus { heartbeat, round_trip_us, .. } = tracker.get_peer_status(index);
                 delays_us[index] = configured_us.max(round_trip_us.unwrap_or(0) / 2);
+                build_waits_us[index] = u64::from(heartbeat.get_extension().build_wait_ms) * 1000;
                 (heartbeat.backlog_us, heartbeat.disk_backlog_us, get_link_queue_us(index))
             } else {
                 (local.backlog_us, local.disk_backlog_us, 0)
@@ -88,7 +92,12 @@ impl PathMonitor {
             self.ledger_congested_until_us = now_us + LedgerDelay::CONGESTION_HOLD_US;
         }
         let path = QuorumPath::find(cluster, &view, &delays_us, &queues_us)?;
+        let predicted_queue_us = match cpus.is_empty() {
+            true => 0,
+            false => QuorumPath::find(cluster, &view, &delays_us, &build_waits_us)?.reported_queue_us,
+        };
         Some(QuorumPath {
+            predicted_queue_us: predicted_queue_us.max(build_waits_us[cluster.get_own_index()]),
             // The round trip to a certificate hides this executor's own backlog, and its vote is in the nearest quorum.
             reported_queue_us: path.reported_queue_us.max(local.backlog_us - local.disk_backlog_us) + ledger_backlog_us,
             has_ledger_congestion: now_us < self.ledger_congested_until_us,

@@ -35,6 +35,10 @@ pub struct QueueEstimator {
 }
 
 impl QueueEstimator {
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
     fn is_loaded(&self) -> bool {
         !self.is_outage && self.in_flight.len() as u64 > MIN_IN_FLIGHT_COUNT
     }

@@ -1,6 +1,6 @@
 use std::collections::VecDeque;
 
-use quorate_types::ExecutorSet;
+use quorate_types::{ExecutorSet, Priority};
 
 use super::*;
 
@@ -8,6 +8,7 @@ const PATH: QuorumPath = QuorumPath {
     ledger_us: 41_000,
     round_trip_us: 80_000,
     reported_queue_us: 0,
+    predicted_queue_us: 0,
     has_cpu_congestion: false,
     has_link_congestion: false,
     has_link_overload: false,
@@ -19,15 +20,17 @@ const CAPACITY_PER_MS: usize = 10;
 /// An ingress in front of one bottleneck, whose certificates return after the round trip and `fixed_delay_ms`.
 #[derive(Default)]
 struct Model {
-    admission: Admission,
+    admission: PriorityAdmission,
     fixed_delay_ms: u64,
     time_ms: u64,
     offered_count: u64,
-    /// Keys and their times of admission. As in a shard, a request past its deadline is dropped without work.
-    queue: VecDeque<(u64, IntentKey)>,
+    /// By priority: keys and their times of admission. As in a shard, a request past its deadline is dropped without work.
+    queues: [VecDeque<(u64, IntentKey)>; Priority::COUNT],
     returning: VecDeque<(u64, IntentKey)>,
     max_queue_ms: usize,
     congested_until_ms: u64,
+    /// The heartbeats show the queue.
+    reports_backlog: bool,
 }
 
 impl Model {
@@ -35,44 +38,98 @@ impl Model {
         Self { fixed_delay_ms, ..Self::default() }
     }
 
+    fn count_queued_requests(&self) -> usize {
+        self.queues.iter().map(VecDeque::len).sum()
+    }
+
     fn admits_request(&mut self, key: IntentKey, window_us: u64) -> bool {
-        let count = (self.queue.len() + self.returning.len()) as u64;
+        self.admits_priority(key, Priority::Normal, window_us)
+    }
+
+    fn admits_priority(&mut self, key: IntentKey, priority: Priority, window_us: u64) -> bool {
+        let count = (self.count_queued_requests() + self.returning.len()) as u64;
         let counts = UnfinishedCounts { token_count: count, total_count: count, active_token_count: 1 };
-        self.admission.admits_request(self.time_ms * 1000, key, window_us, counts)
+        self.admission.admits_request(self.time_ms * 1000, (key, priority), window_us, counts)
     }
 
     /// Returns the number of admitted requests.
     fn offer_load(&mut self, rate_per_ms: usize, duration_ms: usize) -> usize {
-        let mut admitted_count = 0;
+        self.offer_priorities([0, rate_per_ms, 0], duration_ms)[1]
+    }
+
+    /// The rates and the result are in the order of [`Priority::ALL`].
+    fn offer_priorities(&mut self, rates_per_ms: [usize; 3], duration_ms: usize) -> [usize; 3] {
+        let mut admitted_counts = [0; 3];
         self.max_queue_ms = 0;
         for _ in 0..duration_ms {
             self.time_ms += 1;
-            if self.queue.len() > 20 * CAPACITY_PER_MS {
-                self.congested_until_ms = self.time_ms + 200;
-            }
-            let path = QuorumPath { has_cpu_congestion: self.time_ms < self.congested_until_ms, ..PATH };
-            self.admission.set_path(Some(path));
-            for _ in 0..rate_per_ms {
-                self.offered_count += 1;
-                let key = IntentKey::from_intent_id(&self.offered_count.to_string());
-                if self.admits_request(key, WINDOW_US) {
-                    self.admission.record_admission(self.time_ms * 1000, key, WINDOW_US);
-                    self.queue.push_back((self.time_ms, key));
-                    admitted_count += 1;
+            self.start_pass();
+            for (index, priority) in Priority::ALL.into_iter().enumerate() {
+                for _ in 0..rates_per_ms[index] {
+                    self.offered_count += 1;
+                    let key = IntentKey::from_intent_id(&self.offered_count.to_string());
+                    if self.admits_priority(key, priority, WINDOW_US) {
+                        self.admission.record_admission(self.time_ms * 1000, key, priority, WINDOW_US);
+                        self.queues[index].push_back((self.time_ms, key));
+                        admitted_counts[index] += 1;
+                    }
                 }
             }
-            while self.queue.pop_front_if(|entry| (self.time_ms - entry.0) * 1000 > WINDOW_US).is_some() {}
-            let return_ms = self.time_ms + PATH.round_trip_us / 1000 + self.fixed_delay_ms;
-            self.returning
-                .extend(self.queue.drain(..self.queue.len().min(CAPACITY_PER_MS)).map(|(_, key)| (return_ms, key)));
-            while let Some((_, key)) = self.returning.pop_front_if(|entry| entry.0 <= self.time_ms) {
-                let event = Event::Certified { round: 0, voters: ExecutorSet::EMPTY };
-                self.admission.record_events(self.time_ms * 1000, &[(key, event)]);
-            }
-            self.max_queue_ms = self.max_queue_ms.max(self.queue.len() / CAPACITY_PER_MS);
+            self.serve_queues();
+            self.max_queue_ms = self.max_queue_ms.max(self.count_queued_requests() / CAPACITY_PER_MS);
         }
-        admitted_count
+        admitted_counts
     }
+
+    fn start_pass(&mut self) {
+        if self.count_queued_requests() > 20 * CAPACITY_PER_MS {
+            self.congested_until_ms = self.time_ms + 200;
+        }
+        let oldest_ms = self.queues.iter().filter_map(|queue| Some(queue.front()?.0)).min();
+        let backlog_us = oldest_ms.map_or(0, |oldest_ms| (self.time_ms - oldest_ms) * 1000);
+        let reported_queue_us = if self.reports_backlog { backlog_us } else { 0 };
+        let predicted_queue_us = self.admission.predict_build_wait_us(self.count_queued_requests());
+        let path = QuorumPath {
+            predicted_queue_us,
+            has_cpu_congestion: self.time_ms < self.congested_until_ms,
+            reported_queue_us,
+            ..PATH
+        };
+        let queue_lengths = self.queues.each_ref().map(VecDeque::len);
+        self.admission.start_pass(self.time_ms * 1000, Some(path), backlog_us, queue_lengths);
+    }
+
+    fn serve_queues(&mut self) {
+        let return_ms = self.time_ms + PATH.round_trip_us / 1000 + self.fixed_delay_ms;
+        let mut capacity = CAPACITY_PER_MS;
+        for (queue, priority) in self.queues.iter_mut().zip(Priority::ALL).rev() {
+            while queue.pop_front_if(|entry| (self.time_ms - entry.0) * 1000 > WINDOW_US).is_some() {}
+            for (_, key) in queue.drain(..queue.len().min(capacity)) {
+                capacity -= 1;
+                self.admission.record_build(priority);
+                self.returning.push_back((return_ms, key));
+            }
+        }
+        while let Some((_, key)) = self.returning.pop_front_if(|entry| entry.0 <= self.time_ms) {
+            let event = Event::Certified { round: 0, voters: ExecutorSet::EMPTY };
+            self.admission.record_events(self.time_ms * 1000, &[(key, event)]);
+        }
+    }
+}
+
+#[test]
+fn flood_costs_a_higher_priority_nothing_and_leaves_a_lower_one_nothing() {
+    let create_model = || Model { reports_backlog: true, ..Model::new(0) };
+    for (rates_per_ms, index) in [([0, 30, 1], 2), ([0, 30, 9], 2), ([30, 1, 0], 1), ([100, 9, 0], 1)] {
+        let admitted_counts = create_model().offer_priorities(rates_per_ms, 3_000);
+        assert_eq!(admitted_counts[index], 3_000 * rates_per_ms[index], "rates_per_ms={rates_per_ms:?}");
+        assert!(admitted_counts.iter().sum::<usize>() > 29_000, "admitted_counts={admitted_counts:?}");
+    }
+    let mut model = create_model();
+    model.offer_priorities([1, 1, 30], 1_000);
+    let [low_count, normal_count, high_count] = model.offer_priorities([1, 1, 30], 2_000);
+    assert_eq!((low_count, normal_count), (0, 0));
+    assert!(high_count.abs_diff(20_000) < 1_500 && model.max_queue_ms < 259, "high_count={high_count}");
 }
 
 #[test]
@@ -82,6 +139,32 @@ fn bursts_that_can_land_are_admitted() {
         assert_eq!(model.offer_load(20, 100), 2_000);
         assert_eq!(model.offer_load(4, 300), 1_200);
     }
+}
+
+#[test]
+fn block_from_idle_is_admitted_whenever_it_can_land() {
+    // The last request of each block waits up to 250 ms, of a slack of 259.
+    for (rate_per_ms, duration_ms) in [(260, 10), (130, 20), (60, 50), (50, 60)] {
+        let admitted_count = Model::new(0).offer_load(rate_per_ms, duration_ms);
+        assert_eq!(admitted_count, rate_per_ms * duration_ms, "rate_per_ms={rate_per_ms}");
+    }
+}
+
+#[test]
+fn flood_is_rejected_before_its_queue_outgrows_the_window() {
+    for rate_per_ms in [15, 25, 30] {
+        let mut model = Model::new(0);
+        model.offer_load(rate_per_ms, 1_000);
+        assert!(model.max_queue_ms < 259, "rate_per_ms={rate_per_ms} max_queue_ms={}", model.max_queue_ms);
+    }
+}
+
+#[test]
+fn stall_is_no_flood() {
+    let mut model = Model { congested_until_ms: u64::MAX, ..Model::new(0) };
+    model.offer_load(8, 500);
+    model.time_ms += 100;
+    assert_eq!(model.offer_load(800, 1) + model.offer_load(8, 1_000), 8_800);
 }
 
 #[test]
@@ -139,11 +222,11 @@ fn minority_and_light_tokens_are_not_rejected() {
     assert!(!model.admits_request(key, WINDOW_US));
     assert!(model.admission.admits_request(
         now_us,
-        key,
+        (key, Priority::Normal),
         WINDOW_US,
         UnfinishedCounts { token_count: 5, total_count: 5_000, active_token_count: 2 }
     ));
-    model.admission.set_path(None);
+    model.admission.start_pass(now_us, None, 0, [0; 3]);
     assert!(model.admits_request(key, WINDOW_US));
 }
 
@@ -155,7 +238,9 @@ fn light_token_keeps_its_whole_slack_during_an_overload() {
         let counts = UnfinishedCounts { token_count, total_count: 2_000, active_token_count };
         let now_us = model.time_ms * 1000;
         (0..=255)
-            .filter(|&byte| model.admission.admits_request(now_us, IntentKey([byte; 16]), window_us, counts))
+            .filter(|&byte| {
+                model.admission.admits_request(now_us, (IntentKey([byte; 16]), Priority::Normal), window_us, counts)
+            })
             .count()
     };
     assert_eq!(count_admitted_keys(100, 2, 200_000), 256);

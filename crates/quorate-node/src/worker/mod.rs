@@ -12,14 +12,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use crossbeam_utils::atomic::AtomicCell;
 use futures::channel::oneshot;
 use quorate_rules::LogSequence;
-use quorate_types::{BlockTime, IntentKey, Slot, TokenId};
+use quorate_types::{BlockTime, IntentKey, Priority, Slot, TokenId};
 use quorate_voting::{ClientRequest, PREFETCH_BATCH_COUNT, Shard};
 use quorate_wire::{BatchMessage, Message, Rejection, Reply, Ticket};
 
 use self::backups::HeldBackups;
 use self::calls::HeldCalls;
 use self::deferred::DeferredInputs;
-use super::admission::{Admission, UnfinishedCounts, compute_token_budget};
+use super::admission::{PriorityAdmission, UnfinishedCounts, compute_token_budget};
 use super::{BuildBatch, Driver, Node, RouterInput, ShardInput};
 
 /// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
@@ -31,15 +31,21 @@ const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
 #[repr(align(128))]
 pub struct ShardLoad {
     build_delay_us: AtomicU64,
+    build_wait_us: AtomicU64,
     unfinished_count: AtomicU64,
     live_count: AtomicU64,
     earliest_close: AtomicCell<Option<BlockTime>>,
 }
 
 impl ShardLoad {
-    /// Returns how long a new request waits before it is built.
+    /// Returns how long a request that is built now has waited.
     pub fn get_build_delay_us(&self) -> u64 {
         self.build_delay_us.load(Ordering::Relaxed)
+    }
+
+    /// Returns how long a new request would wait, or zero until a backlog has shown the throughput.
+    pub fn get_build_wait_us(&self) -> u64 {
+        self.build_wait_us.load(Ordering::Relaxed)
     }
 
     pub fn get_unfinished_count(&self) -> u64 {
@@ -65,7 +71,7 @@ pub struct ShardWorker<D: Driver> {
     now_us: u64,
     /// The cluster time of the present step.
     time_us: u64,
-    admission: Admission,
+    admission: PriorityAdmission,
     deferred_inputs: DeferredInputs<D::Waiter>,
     backups: HeldBackups<D::Waiter>,
     calls: HeldCalls<D::Waiter>,
@@ -88,7 +94,7 @@ impl<D: Driver> ShardWorker<D> {
             clock_offset_us: 0,
             now_us: 0,
             time_us: 0,
-            admission: Admission::default(),
+            admission: PriorityAdmission::default(),
             deferred_inputs: DeferredInputs::new(),
             backups: HeldBackups::new(),
             calls: HeldCalls::new(),
@@ -127,7 +133,7 @@ impl<D: Driver> ShardWorker<D> {
         self.shard.set_ledger_delay(self.node.driver.get_ledger_delay());
         self.update_time();
         let path = self.node.quorum_path.load();
-        self.admission.set_path(path);
+        self.admission.start_pass(self.now_us, path, self.shard.get_backlog_us(), self.shard.get_build_queue_lengths());
         self.backups.set_path(path);
         self.admit_inputs(inputs);
         self.promote_backups();
@@ -146,7 +152,10 @@ impl<D: Driver> ShardWorker<D> {
     fn fill_build_batch(&mut self, batch: &mut BuildBatch<D::Waiter>, has_backlog: bool) {
         let mut limit = if batch.is_empty() && self.count_due_builds() == 0 { 0 } else { batch.count_free_lanes() };
         loop {
-            self.shard.take_builds(limit, |id, request| batch.push(self.shard_index, id, request.clone()));
+            self.shard.take_builds(limit, |id, request| {
+                self.admission.record_build(request.flags.priority);
+                batch.push(self.shard_index, id, request.clone());
+            });
             limit = if has_backlog && self.shard.get_build_queue_length() > 0 { batch.count_wasted_lanes() } else { 0 };
             if limit == 0 {
                 return;
@@ -172,7 +181,7 @@ impl<D: Driver> ShardWorker<D> {
 
     fn admit_input(&mut self, input: ShardInput<D::Waiter>) {
         let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
-        let is_rejected = matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request.key, request.token, request.deadline_ms));
+        let is_rejected = matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request.key, request.token, request.flags.priority, request.deadline_ms));
         if is_rejected || is_deferred && self.deferred_inputs.is_full() {
             return self.node.reject_input(input);
         }
@@ -193,7 +202,7 @@ impl<D: Driver> ShardWorker<D> {
             let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);
             // A wait for the pinned slot is no sign of a queue, and a refused dry run reports no completion.
             if remaining_us > 0 && request.pinned_slot <= feed_slot && !request.flags.is_dry_run {
-                self.admission.record_admission(self.now_us, request.key, remaining_us);
+                self.admission.record_admission(self.now_us, request.key, request.flags.priority, remaining_us);
             }
         });
     }
@@ -204,7 +213,7 @@ impl<D: Driver> ShardWorker<D> {
             self.backups.pop_due(self.now_us, self.time_us / 1000, |key| self.shard.has_request(key))
         {
             // In an overload this saves the validation of every rejected trigger's backup.
-            let is_admitted = self.admits_request(backup.key, backup.token, backup.deadline_ms);
+            let is_admitted = self.admits_request(backup.key, backup.token, backup.priority, backup.deadline_ms);
             let reply = if is_admitted { Reply::Promoted } else { Reply::Rejected(Rejection::Overloaded) };
             self.node.driver.send_reply(backup.waiter, reply);
         }
@@ -276,17 +285,20 @@ impl<D: Driver> ShardWorker<D> {
     }
 
     /// A known intent and an expired trigger add no build, and get their usual answers.
-    fn admits_request(&mut self, key: IntentKey, token: Option<TokenId>, deadline_ms: u64) -> bool {
+    fn admits_request(&mut self, key: IntentKey, token: Option<TokenId>, priority: Priority, deadline_ms: u64) -> bool {
         let counts = UnfinishedCounts {
             token_count: self.shard.get_token_unfinished_count(token) as u64,
             total_count: self.count_live_intents(),
             active_token_count: self.shard.count_active_tokens() as u64,
         };
+        // A token's other intents leave room for those with a high priority.
+        let token_count = if priority == Priority::High { counts.token_count / 2 } else { counts.token_count };
         let has_memory = counts.total_count
-            <= compute_token_budget(self.node.get_max_live_count_per_shard(), counts.token_count, counts.total_count);
+            <= compute_token_budget(self.node.get_max_live_count_per_shard(), token_count, counts.total_count);
         let remaining_us = (deadline_ms * 1000).checked_sub(self.time_us);
-        let has_time = remaining_us
-            .is_none_or(|remaining_us| self.admission.admits_request(self.now_us, key, remaining_us, counts));
+        let has_time = remaining_us.is_none_or(|remaining_us| {
+            self.admission.admits_request(self.now_us, (key, priority), remaining_us, counts)
+        });
         has_memory && has_time || self.shard.has_intent(key) || self.node.driver.may_have_outcome(key)
     }
 
@@ -319,6 +331,8 @@ impl<D: Driver> ShardWorker<D> {
     fn publish_state(&mut self) {
         let load = &self.node.shard_loads[self.shard_index];
         load.build_delay_us.store(self.shard.get_backlog_us(), Ordering::Relaxed);
+        let build_wait_us = self.admission.predict_build_wait_us(self.shard.get_build_queue_length());
+        load.build_wait_us.store(build_wait_us, Ordering::Relaxed);
         load.unfinished_count.store(self.shard.get_unfinished_count() as u64, Ordering::Relaxed);
         load.live_count.store(self.count_live_intents(), Ordering::Relaxed);
         // It precedes the followed block, so a checkpoint at that block covers every close before it.

@@ -1,7 +1,7 @@
 //! Hands requests out for their builds, and takes the results back. The shard handles other input meanwhile.
 
 use quorate_rules::{MAX_MEMBER_COUNT, MemberBinding};
-use quorate_types::{BuildError, IntentKey, Request, Slot};
+use quorate_types::{BuildError, IntentKey, Priority, Request, Slot};
 use smallvec::SmallVec;
 
 use super::{Shard, SharedQueries};
@@ -167,6 +167,11 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     /// Returns the number of intents that wait for [`Shard::take_builds`].
     pub fn get_build_queue_length(&self) -> usize {
         self.shared.build_queue.get_length()
+    }
+
+    /// Returns the same by [`Priority::to_index`].
+    pub fn get_build_queue_lengths(&self) -> [usize; Priority::COUNT] {
+        self.shared.build_queue.lengths
     }
 
     /// Returns how long the next build that the nearest quorum needs has waited.

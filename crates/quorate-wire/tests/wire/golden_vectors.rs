@@ -185,6 +185,7 @@ pub fn list_frames() -> Vec<Frame> {
             is_forced: true,
             retention_watermark: 28,
             pin_report: Some(PinReport { last_slot: 297, answer_delay_ms: 30 }),
+            build_wait_ms: 31,
         }),
         ..Heartbeat::default()
     };

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt;
 
 use quorate_bench::load::workload::Workload;
-use quorate_types::IntentKey;
+use quorate_types::{IntentKey, Priority};
 
 use crate::checkers::{Violation, check_history};
 use crate::{History, MS, SECOND};
@@ -19,6 +19,8 @@ pub struct Figures {
     pub contested_count: usize,
     /// The missed triggers that landed after their window.
     pub late_count: usize,
+    /// The missed triggers with the priority `high`.
+    pub high_priority_missed_count: usize,
     /// From the trigger to the ledger, for each trigger that landed inside its window.
     latencies_us: Vec<u64>,
 }
@@ -44,6 +46,7 @@ impl Figures {
             sum.rejected_count += part.rejected_count;
             sum.contested_count += part.contested_count;
             sum.late_count += part.late_count;
+            sum.high_priority_missed_count += part.high_priority_missed_count;
             sum.latencies_us.extend(&part.latencies_us);
             sum
         })
@@ -94,6 +97,8 @@ impl LoadReport {
             figures.late_count += usize::from(latency_us.is_some_and(|latency_us| latency_us > window_us));
             let latency_us = latency_us.filter(|&latency_us| latency_us <= window_us);
             missed_times_us.extend(latency_us.is_none().then_some(time_us));
+            let is_high = first.request.flags.priority == Priority::High;
+            figures.high_priority_missed_count += usize::from(is_high && latency_us.is_none());
             match latency_us {
                 Some(latency_us) => figures.latencies_us.push(latency_us),
                 None if rejected_keys.contains(key) => figures.rejected_count += 1,
@@ -132,12 +137,12 @@ impl LoadReport {
 
 impl fmt::Display for Figures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { intent_count, rejected_count, contested_count, late_count, .. } = self;
+        let Self { intent_count, rejected_count, contested_count, late_count, high_priority_missed_count, .. } = self;
         let (landed_count, lost_count) =
             (self.get_landed_count(), self.get_missed_count() - rejected_count - contested_count);
         write!(
             formatter,
-            "offered={intent_count} landed={landed_count} rejected={rejected_count} contested={contested_count} other_missed={lost_count} landed_late={late_count}"
+            "offered={intent_count} landed={landed_count} rejected={rejected_count} contested={contested_count} other_missed={lost_count} landed_late={late_count} high_missed={high_priority_missed_count}"
         )
     }
 }

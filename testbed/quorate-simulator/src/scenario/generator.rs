@@ -6,7 +6,7 @@
 use std::num::NonZeroU8;
 
 use quorate_config::Topology;
-use quorate_types::{ExecutorSet, RequestFlags, TokenId};
+use quorate_types::{ExecutorSet, Priority, RequestFlags, TokenId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -193,7 +193,10 @@ impl Generator {
                 }
                 let max_delay_us = choose(&mut self.random, &[5 * MS, 2 * self.scale_us, self.duration_us]);
                 let delay_us = self.random.random_range(0..=max_delay_us);
-                let mut trigger = Trigger { flags, ..self.draw_trigger(intent_number) };
+                // Requests that differ only in their priority are one version.
+                let priority = Priority::ALL[(delay_us % Priority::COUNT as u64) as usize];
+                let mut trigger =
+                    Trigger { flags: RequestFlags { priority, ..flags }, ..self.draw_trigger(intent_number) };
                 match self.random.random_range(0..10) {
                     0 => trigger.pin = Pin::First { is_unchanged: true },
                     1 => trigger = Trigger { pin: Pin::First { is_unchanged: false }, action: first.action, ..trigger },

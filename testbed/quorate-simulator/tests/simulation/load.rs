@@ -50,6 +50,18 @@ fn overload_lands_most_of_the_capacity_rejects_the_rest_and_ends_with_its_load()
 }
 
 #[test]
+fn flood_costs_no_high_priority_intent_and_ends_with_its_load() {
+    let timeline = "high_priority_fraction = 0.05\n[[phase]]\nrate = 10000\n[[phase]]\nstart_s = 1\nrate = 300000\n\
+        [[phase]]\nstart_s = 3\nrate = 20000";
+    let report = run_scaled_timeline(0.15, "global", 5, timeline);
+    let flood = Figures::sum(report.seconds[1..3].iter().flatten());
+    assert_eq!(flood.high_priority_missed_count, 0, "{report}");
+    // These costs hold about 100,000 intents/s.
+    assert!(flood.get_landed_count() as f64 > 2.0 * 70_000.0 * 0.15, "{report}");
+    assert_eq!(Figures::sum(&report.seconds[4]).get_missed_count(), 0, "{report}");
+}
+
+#[test]
 fn bursts_above_the_capacity_all_land() {
     for topology in ["global", "atlantic", "global-single-ledger"] {
         let report =
