@@ -1,13 +1,17 @@
 //! How long the gateway's threads and their clients collect calls for one batch.
 //!
 //! A message costs several times as much as a call in it, mostly in the kernel. At a low rate nothing waits, and at a high
-//! one each thread and each client sends once per interval. `journal/gateway-batches.md` has the measurements.
+//! one each client sends once per interval. `journal/gateway-batches.md` has the measurements.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(2);
+/// A call waits at its client for the interval, and then at the gateway for a pass.
+pub(crate) const PASSES_PER_INTERVAL: u32 = 2;
+/// A reply delays no landing, so it may wait longer.
+pub(crate) const INTERVALS_PER_REPLY: u32 = 3;
 /// The interval grows from zero to its maximum over this range of an executor's calls and backups per second.
 const RATE_RANGE_PER_S: (f64, f64) = (30_000.0, 70_000.0);
 /// The rate is that of the last period of at least this length.
@@ -53,7 +57,7 @@ mod tests {
         let mut now = Instant::now();
         let rate = CallRate::new(now);
         for (call_count, elapsed_ms, expected_us) in
-            [(250, 10, 0), (500, 10, 500), (5_000, 10, 1_000), (0, 9, 1_000), (5_000, 400, 0)]
+            [(250, 10, 0), (500, 10, 1_000), (5_000, 10, 2_000), (0, 9, 2_000), (5_000, 400, 0)]
         {
             rate.record_calls(call_count);
             now += Duration::from_millis(elapsed_ms);

@@ -176,8 +176,7 @@ export type ReplyBatch = Message<"quorate.v1.ReplyBatch"> & {
   rejectedBackupTags: bigint[];
 
   /**
-   * Under load the executor reads its streams only at this interval. A client saves CPU time on both sides if it sends
-   * no more often.
+   * Zero unless the executor is under load. A client saves CPU time on both sides if it sends no more often.
    *
    * @generated from field: uint32 batching_interval_us = 8;
    */
