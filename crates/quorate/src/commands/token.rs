@@ -42,7 +42,7 @@ enum Operation {
         #[arg(long)]
         previous: bool,
     },
-    /// Print each token's name, scopes, rate and highest priority.
+    /// Print each token's name, scopes and rate, and a max_priority other than normal.
     List,
 }
 
@@ -70,13 +70,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             for record in cluster.get_tokens() {
                 let scopes: Vec<_> = record.scopes.iter().map(|scope| scope.to_name()).collect();
                 let note = if record.is_previous { " (previous secret)" } else { "" };
-                print_line(format_args!(
-                    "{:24} {:18} {} requests/s, max_priority {}{note}",
-                    record.name,
-                    scopes.join(","),
-                    record.max_requests_per_s,
-                    record.max_priority.to_name()
-                ))?;
+                let priority = match record.max_priority {
+                    Priority::Normal => String::new(),
+                    priority => format!(", max_priority {}", priority.to_name()),
+                };
+                let (name, rate) = (&record.name, record.max_requests_per_s);
+                print_line(format_args!("{name:24} {:18} {rate} requests/s{priority}{note}", scopes.join(",")))?;
             }
         }
     }
