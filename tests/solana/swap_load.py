@@ -1,5 +1,6 @@
 """A bot whose token transfers, like an aggregator's swaps, fit a transaction only with a lookup table that is new."""
 
+import dataclasses
 import itertools
 import random
 import struct
@@ -70,14 +71,25 @@ class Market:
         return balance
 
 
+@dataclasses.dataclass
+class Swap:
+    """A swap that has its answer. An executor has taken the request that was sent at `taken_s`. Both are Unix times."""
+
+    started_s: float
+    taken_s: float
+    answer: Json
+
+    def is_late(self) -> bool:
+        return self.taken_s >= self.started_s + WINDOW_MS / 1000
+
+
 class SwapLoad:
     """Fires swaps at the executors in turn, and at the next one after a 503, while the tables' owner extends each table
     and replaces it. With `renews_windows`, the window of a swap starts when an executor takes it."""
 
     def __init__(self, market: Market, rate_per_s: float, renews_windows: bool = False) -> None:
         self.renews_windows = renews_windows
-        # Whether each swap was taken in its first window, by the index of the swap, once an executor has taken it.
-        self.timely_flags: dict[int, bool] = {}
+        self.swaps_by_index: dict[int, Swap] = {}
         self.market, self.cluster, self.rate_per_s = market, market.cluster, rate_per_s
         self.table, self.first_count = market.create_table(), market.count_swaps()
         self.answers: dict[str, list[Json]] = {}
@@ -115,13 +127,14 @@ class SwapLoad:
         request: Json = {"intent_id": intent_id, "window_ms": WINDOW_MS, "action": self.market.build_swap(self.table)}
         if not self.renews_windows:
             request["triggered_at_ms"] = int(started * 1000)
-        self.answers[intent_id] = []
+        self.answers[intent_id], taken_s = [], 0.0
         for index in itertools.count(first_index):
-            is_timely = time.time() < started + WINDOW_MS / 1000
+            sent_s = time.time()
             status, answer = self.cluster.call_api(index % len(self.cluster.executors), "/v1/intents", request)
             if status in (200, 202):
-                self.timely_flags.setdefault(first_index, is_timely)
+                taken_s = taken_s or sent_s
             if status == 200:
+                self.swaps_by_index[first_index] = Swap(started, taken_s, answer)
                 self.answers[intent_id].append(answer)
                 self.answer_times_s.append(time.time() - started)
                 return
@@ -132,8 +145,9 @@ class SwapLoad:
             assert time.time() < started + 60, f"intent_id={intent_id} has no answer: {answer}"
 
     def count_timely_series(self, first_index: int) -> int:
-        """Returns the most consecutive swaps from `first_index` on that were taken in their first windows."""
-        flags = [self.timely_flags.get(index, False) for index in range(first_index, len(self.answers))]
+        """Returns the most consecutive swaps from `first_index` on that have landed from their first windows."""
+        swaps = map(self.swaps_by_index.get, range(first_index, len(self.answers)))
+        flags = [swap is not None and not swap.is_late() and swap.answer["status"] == "submitted" for swap in swaps]
         return max((sum(series) for _, series in itertools.groupby(flags)), default=0)
 
     def check_answers(self) -> Counter[str]:

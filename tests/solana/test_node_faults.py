@@ -12,10 +12,22 @@ from pathlib import Path
 
 import pytest
 from run_conditions import CONDITIONS, apply_gap
-from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
-from swap_load import Market, SwapLoad
+from solana_helpers import (
+    SOL,
+    TRANSIENT_REASONS,
+    Cluster,
+    Json,
+    build_action,
+    build_transfer,
+    create_address,
+    wait_until,
+)
+from stall_monitor import StallMonitor
+from swap_load import WINDOW_MS, Market, SwapLoad
 
 MIN_SERIES_LENGTH = 15
+# The timeout of a poll. After it every executor's node counts as unreachable, which no condition of the test includes.
+MIN_OUTAGE_S = 1
 
 
 @pytest.mark.parametrize(
@@ -29,8 +41,8 @@ MIN_SERIES_LENGTH = 15
     ],
 )
 def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expected_problem: str | None) -> None:
-    """No swap is refused. A busy machine can stall all nodes at once, so that a swap gets only 503s during its window.
-    Its id is then unused, and it is repeated with a new window. A series of swaps must land without that."""
+    """A series of swaps lands in time. No swap is refused, unless a probe has measured an outage of all nodes within
+    one window of it, as a busy host causes. A swap that gets only 503s in its window is repeated with a new one."""
     cluster, problems = market.cluster, set[str | None]([None])
 
     def is_complete() -> bool:
@@ -38,17 +50,24 @@ def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expect
         problems.update(problem["code"] for status in statuses for problem in status["problems"])
         return expected_problem in problems and load.count_timely_series(first_index) >= MIN_SERIES_LENGTH
 
+    def is_near_outage(time_s: float) -> bool:
+        return monitor.measure_stalls_s(time_s - WINDOW_MS / 1000, time_s + WINDOW_MS / 1000) >= MIN_OUTAGE_S
+
     cluster.wait_until_healthy()
     try:
-        with SwapLoad(market, rate_per_s=5, renews_windows=True) as load:
+        with StallMonitor(cluster.get_node_url(-1)) as monitor, SwapLoad(market, 5, renews_windows=True) as load:
             CONDITIONS[condition](cluster)
             first_index = len(load.answers)
             wait_until(f"a series of swaps is taken in time, and a status shows {expected_problem}", is_complete, 0.2)
     finally:
         cluster.run_command("heal")
-    assert set(load.check_answers()) == {"submitted"}, load.answers
+    assert set(load.check_answers()) <= {"submitted", *TRANSIENT_REASONS}, load.answers
+    swaps = load.swaps_by_index.values()
+    refused_swaps = [swap for swap in swaps if swap.answer["status"] != "submitted"]
+    assert not [swap for swap in refused_swaps if not is_near_outage(swap.taken_s)], f"stalls={monitor.stalls}"
     # Each started second of late swaps counts as one transient refusal.
-    for _ in range(math.ceil(list(load.timely_flags.values()).count(False) / load.rate_per_s)):
+    late_count = sum(swap.is_late() and not is_near_outage(swap.started_s) for swap in swaps)
+    for _ in range(math.ceil(late_count / load.rate_per_s)):
         cluster.count_answer("stale_feed")
 
 
