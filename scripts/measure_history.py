@@ -40,7 +40,7 @@ def find_first_executor(root_pid: int) -> Path:
 
 
 def read_counters(process: Path) -> Counter[str]:
-    """Return the CPU time in ns of each thread name, of all threads including those that have ended, and the written bytes."""
+    """Return the CPU time in ns of each thread name and of the ended threads, and the written bytes."""
     counters: Counter[str] = Counter()
     for task in (process / "task").iterdir():
         try:
@@ -56,7 +56,9 @@ def read_counters(process: Path) -> Counter[str]:
 
 def measure_load(arguments: argparse.Namespace, directory: Path) -> None:
     workload, report = directory / "workload.toml", directory / "report.json"
-    workload.write_text(WORKLOAD.format(arguments=arguments, warmup_s=WARMUP_S, has_caps=json.dumps(arguments.has_caps)))
+    workload.write_text(
+        WORKLOAD.format(arguments=arguments, warmup_s=WARMUP_S, has_caps=json.dumps(arguments.has_caps))
+    )
     command = [arguments.binary, "bench", "--workload", workload, "--report", report, "--work-dir", directory, "--keep"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as bench:
         assert bench.stderr
@@ -80,7 +82,7 @@ def measure_history(binary: str, cluster: Path) -> None:
 
     def export_rows(*arguments: str) -> tuple[int, float]:
         """Return the number of rows, and the time from the first one on."""
-        command = [binary, "outcomes", "--data-dir", cluster, *arguments]
+        command = [binary, "outcomes", "--data-dir", str(cluster), *arguments]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as export:
             assert export.stdout
             row_count, started_at = export.stdout.read(4096).count(b"\n"), time.monotonic()
@@ -96,9 +98,15 @@ def measure_history(binary: str, cluster: Path) -> None:
             time.sleep(0.02)
         return time.monotonic() - started_at
 
+    def list_outcome_counts() -> list[int]:
+        status = subprocess.run([binary, "status", "--json", "--data-dir", cluster], capture_output=True, text=True)
+        return [int(count) for count in re.findall(r'"outcome_count":\s*(\d+)', status.stdout)]
+
     log, pattern = next(cluster.rglob("us-east-2.log")), "recovery is complete"
     start_count = len(re.findall(pattern, log.read_text()))
-    with subprocess.Popen([binary, "dev", "--data-dir", cluster], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as dev:
+    with subprocess.Popen(
+        [binary, "dev", "--data-dir", cluster], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    ) as dev:
         try:
             wait_for_count(pattern, log, start_count + 1)
             time.sleep(3)
@@ -106,11 +114,18 @@ def measure_history(binary: str, cluster: Path) -> None:
             for name in ["json", "csv"]:
                 row_count, duration_s = export_rows("--format", name, "--since", "2020-01-01")
                 print(f"{name} export: {duration_s * 1e6 / row_count:.2f} s per million of {row_count} rows")
+            expected_counts = list_outcome_counts()
             run_command("fault", "wipe", "us-east-2")
             started_at = time.monotonic()
             with subprocess.Popen([binary, "heal", "--data-dir", cluster], stdout=subprocess.DEVNULL):
                 wait_for_count(pattern, log, start_count + 2)
-                print(f"empty disk: active after {time.monotonic() - started_at:.1f} s")
+                active_s = time.monotonic() - started_at
+                while sum(list_outcome_counts()) < sum(expected_counts) and time.monotonic() < started_at + TIMEOUT_S:
+                    time.sleep(0.1)
+                copy_s = time.monotonic() - started_at
+                print(
+                    f"empty disk: active after {active_s:.1f} s, {max(expected_counts)} outcomes after {copy_s:.1f} s"
+                )
         finally:
             dev.terminate()
 
