@@ -128,14 +128,17 @@ async fn repair_outcomes<H: Host, S: CatchUpStream>(
         let transfer = Transfer::new(host, peer, Selection::Hashes(hashes.clone()));
         let fetch = async { transfer.run(&mut connect(peer).await?, host.create_request().await).await };
         let Ok(TransferResult { reply, replicas, .. }) = fetch.await else { continue };
-        let mut unreadable = Vec::new();
+        let (mut unreadable, mut repaired_hashes) = (Vec::new(), BTreeSet::new());
         for replica in replicas {
-            // Another key can have the same hash.
-            if !matches!(driver.read_outcome(replica.key).await, Ok(Some(_))) {
-                unreadable.push(replica);
+            let (hash, is_readable) =
+                (H::Driver::hash_key(replica.key), matches!(driver.read_outcome(replica.key).await, Ok(Some(_))));
+            // A readable replica is either of another key with the same hash, or a copy has repaired it during this round. The
+            // peer must then not count as one that lacks it, or further damage would drop the record.
+            if !is_readable || !driver.is_quarantined(replica.key) {
+                repaired_hashes.insert(hash);
             }
+            unreadable.extend((!is_readable).then_some(replica));
         }
-        let repaired_hashes = BTreeSet::from_iter(unreadable.iter().map(|outcome| H::Driver::hash_key(outcome.key)));
         if merge_outcomes(host, peer, unreadable).await.is_err() {
             continue;
         }
