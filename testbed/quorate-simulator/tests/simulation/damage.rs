@@ -451,7 +451,7 @@ fn repair_round_drops_no_outcome_that_its_peers_have_sent() {
         world.apply_fault(FaultKind::SlowDisk { delay_us: delay_ms * MS }.with_targets([C, D]));
         world.damage_outcome(B, outcome.key);
         restart_executor(&mut world, A, FaultKind::Wipe);
-        world.run_for(3 * SECOND);
+        world.run_for(SECOND);
         world.damage_outcome(A, outcome.key);
         world.run_for(8 * SECOND);
         let is_kept = world.list_outcomes(A) == [outcome] || world.count_damaged_outcomes() > 0;
