@@ -85,22 +85,4 @@ The bytes are the claim's message and the claim's number in each vote. One claim
 the only place that ties a claim to one charge, and a member's part follows from the prefix sums. A shard locks the accounts once per pass for
 claims and once for settlements, and consecutive claims merge into one range.
 
-## What remains
-
-- On real processes at 40,000 intents/s, `peak.toml` and `one-executor-fails.toml` with caps had no miss and no violation. But caps cost 6 to 8 µs per
-  intent and 270 to 340 bytes between regions, and the p99 is 14 ms above the floor instead of 4.6. The profile is flat: tree lookups that reserving
-  repeats, the pass over every changed intent's claims, allocations and encoding. One claim per batch is the remedy.
-- With caps, 20,000 of 100,000 offered intents per second land, against 71,000 to 79,000 without, while four workers use 180% of a core. We have not
-  profiled it. The suspect is the accounts' one lock: a shard holds it for a whole pass over its claims, and the router for each report. Refusals and
-  second claims fragment the sets, and then each peer sends 96 ranges every 2 ms.
-- An executor that passes its check by reports takes the peers' open reservations as spent. If a quorum does, nobody drops them: up to half of a small
-  cap in the simulator. They should stay reserved until the peer has settled them.
-- If no certificate survives and two tokens have sent equal bytes, the outcome can name the token that was not certified. Its export can then exceed
-  its cap. A log should name the request that its executor voted for.
-- Seeds 4001482 and 8200240 end with a sum below the ledger's (8 of 12, and 4 of 6), while the units stay blocked. Both have a short retention, which may
-  hide a landing from the sum. They are not diagnosed. A low sum also weakens the coverage check.
-- No simulation test, and none of 650 seeds, detects a coverage check that accepts one unit too few, so that rule has no mutation.
-- An executor that lacks a new cap sends without a grant. It should need one once a vote of its certificate has come with a reservation.
-- An account is named by its period's start, and a change of `period_s` is fixed at the signing, by the operator's clock. A longer period that arrives
-  late therefore starts among the discarded accounts. Discarding by the period's end would solve it.
-- Three lost disks at once are beyond the fault model. They lose the units of about the last second, before the other two adopt them.
+[Caps under load](caps-under-load.md) and [caps across changes](cap-changes.md) continue this entry.

@@ -167,3 +167,26 @@ impl<D: Driver> Node<D> {
         *sequence >= end_sequence
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_types::{Budget, Cap, PeriodCaps, Resource};
+
+    use super::*;
+
+    #[test]
+    fn first_sum_is_unknown_if_the_retention_has_passed_the_first_activation() {
+        for (retention_watermark, expected) in [(301, Some(320)), (302, None)] {
+            let (meter, budget) = (SpendingMeter::new(0, 5), Budget { token: None, resource: Resource::Fee });
+            meter.set_caps(PeriodCaps {
+                caps: vec![Cap { name: "cap".into(), budget, maximum: 1 }],
+                ..Default::default()
+            });
+            let mut accounts = meter.lock_accounts();
+            [300, 310].map(SpendingRecord::FirstSlot).iter().for_each(|record| accounts.apply_record(record));
+            accounts.set_verified_block(320, 1);
+            Sums::default().advance_accounts(&mut accounts, (0, 320), true, retention_watermark, 0);
+            assert_eq!(accounts.list_usage()[0].sum_slot, expected, "retention_watermark={retention_watermark}");
+        }
+    }
+}

@@ -330,6 +330,12 @@ impl World {
         FaultId(self.faults.len() - 1)
     }
 
+    /// Empties the disk of the stopped executor `target`, also where [`Self::apply_fault`] would stay within the fault model.
+    pub fn wipe_disk(&mut self, target: ExecutorIndex) {
+        self.damaged.insert(target);
+        self.damage_disk(target, FaultKind::Wipe);
+    }
+
     /// Returns whether a quorum of disks remains apart from that of `target`, with enough copies of each damaged outcome.
     fn tolerates_disk_loss(&mut self, target: ExecutorIndex) -> bool {
         let mut damaged_outcomes = Vec::new();

@@ -33,16 +33,22 @@ fn first_cap_holds_and_fills_while_two_executors_lack_its_document() {
     assert_eq!(sum_transfers(&world), MAXIMUM);
 }
 
-/// Lands a whole cap on A, B and C, and then gives their disks the fault that `create_loss` has returned before.
+/// Lands some intents on A, B and C, and then gives their disks the fault that `create_loss` has returned before.
 fn lose_disks_with_the_landings(removes_others: bool, create_loss: fn(&mut World) -> FaultKind) -> u64 {
     let mut world = start_capped_world(create_settings(), MAXIMUM);
     if removes_others {
         remove_members(&mut world, &[D, E]);
     }
-    let (absence, loss) = (kill_executors(&mut world, &[D, E]), create_loss(&mut world));
-    assert_eq!(overdraw_cap(&mut world, &[A]), MAXIMUM);
-    let outages = [(A, loss), (B, loss), (C, FaultKind::Wipe)];
+    // Active members are enough for a start without an override.
+    let absence = if removes_others { FaultKind::Kill } else { FaultKind::Partition { is_one_way: false } };
+    let (absence, loss) = (world.apply_fault(absence.with_targets([D, E])), create_loss(&mut world));
+    // A refusal would remove D and E.
+    (1..5).for_each(|number| _ = world.fire_trigger(&create_capped_trigger(&world, number, A)));
+    world.run_for(SECOND);
+    assert_eq!(world.get_history().ledger.landings.len(), 4);
+    let outages = [(A, loss), (B, loss), (C, FaultKind::Kill)];
     let outages = outages.map(|(index, kind)| world.apply_fault(kind.with_targets([index])));
+    world.wipe_disk(C);
     [absence, outages[C]].into_iter().for_each(|fault| world.undo_fault(fault));
     if removes_others {
         assert!(crate::epochs::force_recovery(&mut world, to_set(&[C, D, E])));
@@ -53,6 +59,7 @@ fn lose_disks_with_the_landings(removes_others: bool, create_loss: fn(&mut World
     ALL.into_iter().for_each(|index| await_activation(&mut world, index));
     world.set_stopped(to_set(&ALL), false);
     world.run_for(5 * SECOND);
+    assert!(world.list_cap_usage().iter().all(|usage| usage.spent == 0), "an executor has kept the charges");
     let uncapped = world.fire_trigger(&create_trigger(D));
     assert!(await_outcome(&mut world, uncapped).get_signature().is_some());
     overdraw_cap(&mut world, &ALL)
@@ -113,22 +120,4 @@ fn shorter_period_applies_after_the_end_of_the_present_one() {
         world.run_until(start_s * SECOND);
         assert_eq!(overdraw_cap(&mut world, &ALL), MAXIMUM, "start_s={start_s}");
     }
-}
-
-/// The sums wait for the first verified block, and the retention drops the landings meanwhile.
-#[test]
-fn sum_is_not_too_low_if_the_retention_drops_the_first_landings_of_the_cluster() {
-    let cap = Some(create_cap(MAXIMUM));
-    let mut world =
-        World::new(Settings { cap, retention_slots: Some(10), has_retention_grace: false, ..create_settings() });
-    ALL.into_iter().for_each(|index| await_activation(&mut world, index));
-    let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 20 * SECOND }.with_targets(ALL));
-    let flags = quorate_types::RequestFlags { is_slot_bound: true, ..Default::default() };
-    world.fire_trigger(&Trigger { flags, ..create_capped_trigger(&world, 1, A) });
-    world.run_for(10 * SECOND);
-    assert!(sum_transfers(&world) > 0);
-    let outage = kill_executors(&mut world, &ALL);
-    [lag, outage].into_iter().for_each(|fault| world.undo_fault(fault));
-    finish_run(&mut world);
-    crate::cap_faults::await_exact_usage(&mut world);
 }

@@ -1,0 +1,53 @@
+# Caps across documents, lost disks and changes of the period
+
+**Problem.** An independent tester (a model) exceeded a cap in two ways, and lost a whole period in a third. Six simulator seeds failed the cap checker.
+
+## A first cap
+
+Two executors without the document sent on a certificate with one capped voter: 1,800 of 1,000 landed.
+
+| Option | Result |
+| --- | --- |
+| The charge is part of the version | No mixed certificate exists, but votes split while any document spreads, and with one executor down they tie. |
+| A grant is needed once a vote has a reservation | Safe only if no vote can be counted without it. A full record and its reservations were two messages, and are now one. |
+| Only that | Nothing lands while fewer than three have the cap. So an executor also takes an unknown cap from the claim, and reserves it. **Chosen.** |
+
+## Lost disks
+
+After `recover --force`, "it has copied all four peers" passed the start check although no disk had the charges: 1,580 of 1,000. Three empty disks did the same without any
+override. That rule assumes that a quorum of disks is intact, so each disk now remembers an empty start or an override until it is checked. The coverage check needs no such assumption, and
+passes whenever the charges survive. We rejected blocking a period for any landing of unknown charge: an operator's own transfer with the fee payer would stop the desk for a day.
+
+The first two tests passed with their mutations too. The simulator silently turns a third lost disk into a restart.
+
+## A change of `period_s`
+
+`apply` dated the change by the operator's clock. Every date fails somehow, because a document can arrive at any time.
+
+| Option | Result |
+| --- | --- |
+| Date it by a block in `apply` | A late document still opens a second account within a period, and a stopped cluster has no block. |
+| Each executor dates it at its adoption | They disagree at a boundary. The earliest date has the same fault, and the latest lets a straggler undo the change. |
+| A new length is a new cap | Simplest, but two caps land in the hour of the change, which neither document permits. |
+| A period continues the newest used one that it overlaps | No date exists. A longer period extends the present count instead of waiting for its end. **Chosen.** |
+
+## The seeds
+
+We expected one cause, and found two.
+
+- **Low sums** (4001482, 8200240, 401950). The test for landings that the retention had dropped exempted a sum at slot 0, so that a new cluster would not fail it. All three seeds had
+  landings before the first verified block. A cluster now keeps the slot of its first activation. The store has since also stopped dropping unverified
+  landings, after which we found no schedule that reaches this rule. So it has a unit test and no mutation.
+- **Blocked units** (2027011621, 2027011735, 8204497, and 406 and 1387 behind the checker's excuse). A start that copied through reports took the open reservations as spent. Keeping them as borrowed
+  reservations needs rules for a lender's restart and for cycles. The start now waits until the peer has settled them. `models/cap_reports.rs` does not have this wait; the simulator checks it.
+
+## Checks that are strict again
+
+| Check | Fix |
+| --- | --- |
+| A burst fills 8 of 9 | Claims for over a fifth of the rest also go through the central executor under half of the cap, if the window has 300 ms to spare. With less, the delay could cost the landing. |
+| The exact usage at once | The status adds the stored landings beyond the verified block. |
+| The coverage check's off-by-one | Two executors must know the sum and no unit. They hear only two peers, because three would make them adopt the unit. |
+
+Two waits remain. A provisional landing counts as `reserved`: two tokens can send equal bytes, the ledger does not say which, and an executor cannot know before its peers reply. Units that
+were spent for a version that did not land are dropped only by three peers' reports, because an executor alone cannot tell them from a landing that the retention hides.

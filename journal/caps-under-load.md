@@ -1,0 +1,61 @@
+# Caps under load
+
+**Problem.** With caps, 100,000 offered intents/s landed 20,000, with the workers asleep for half of the time. The batch path alone raised that only to 32,000 of 130,000.
+Caps also cost 8 to 13 us and 400 bytes between regions per intent.
+
+## The collapse
+
+The simulator does not show it: the old code lands 94% as much with caps as without. It models neither locks nor the audit's CPU time. A profile on the shared machine was useless, because
+that was starved. The causes below come from reading the code, and from the threads' states.
+
+| Cause | Fix |
+| --- | --- |
+| An executor that had deferred a build lacked the charge, so each such landing was provisional and needed a state transfer. | It takes the charge from the claim. |
+| It also kept a gap in its spent set for each, until three peers' reports closed it. | It spends the only known claim. |
+| The health check built the union of the spent and the reserved units every 20 ms, under the lock. | It reads a published copy, whose count walks only the reservations. |
+| The sums, the checkpoint and the status took the lock on threads that wait for a CPU half of the time. | Their steps run on the router's thread. |
+| A shard held the lock for a whole pass. | It holds it for one batch. |
+| A peer issued a rival claim 4 ms after its own build. That dissolves a batch at all five executors. | The ingress builds its own requests first, and gets 40 ms more. |
+| An ingress that asked for a fifth of the rest within 0.5 s went through the central executor, even with an empty cap. | Under half of the cap it claims from its own share. |
+
+One benchmark ran on 32 vCPUs without AVX-512, of which the host withheld 6 to 9 throughout. Each figure is one run of 7 s.
+
+| Landed per second | b63d9504, before the third and fourth fix | 10353f53 | The same without caps |
+| --- | --- | --- | --- |
+| 100,000 offered | 24,000 and 2,000 | 37,000 | 68,000 |
+| 200,000 offered | did not end in 55 s | 77,000 with less withheld; another run did not end | did not end |
+
+No intent was refused as `period_limit_exceeded`. **On a starved host, caps still cost almost half of the landings.**
+
+## The cost per intent
+
+| Step | Result |
+| --- | --- |
+| One allocation and one reservation per batch, and settlements that merge as they arrive | `quorate-replay --has-caps` with batches of 17: 11% above the run without caps, which is 1.8 to 2.5 us on a loaded machine |
+| One claim number per batch, and ranges as runs | A member's claim takes 31 bytes with two caps, and its vote none. Under overload the simulator has 177 more bytes between regions per intent than without caps, against 371. |
+
+The rest of the profile is flat: no function above 0.6% of the total.
+
+## What did not help
+
+In the simulator, at 200,000 offered and a capacity of 100,000 without caps, and in bursts at 60,000/s:
+
+| The ingress's builds are earlier by | Landed per second | Claims per intent | p99 of the bursts in New York |
+| --- | --- | --- | --- |
+| 0 | 96,000 | 1.08 | 142 ms |
+| 30 ms | 95,000 | 1.07 | 125 ms |
+| 75 ms (chosen) | 89,000 | 1.01 | 116 ms |
+| 75 ms, in the heap of the other builds | 82,000 | 1.00 | |
+
+We chose 75 ms although it lands less there: the simulator's batches are small, so it underrates a dissolved one. That choice was not compared on real processes. In one heap, the ingress's new builds hid the backlog,
+so the executors stopped deferring. Waiting 80 ms for a silent ingress under a backlog changed nothing with random stalls (1.04 against 1.05 claims), and was removed.
+
+Counting without claims would cost nothing: an executor that votes for at most three fifths of the rest cannot exceed a cap. We found no safe way to combine that with claims near the end of the
+cap, when executors lag or lose disks, short of a second protocol.
+
+## What remains
+
+- A claim follows the ingress's signature, so its queue is in series with the link. In the simulator's bursts Tokyo's p99 is 179 ms instead of 138. A claim needs only the
+  compiled message, a sixth of a build. It would have to name the request instead of the version.
+- A batch has one claim, so a rival, a lost claim or a contended cap dissolves it. The last two seconds of a cap at full rate run without batches.
+- The sums read every outcome back from the store.
