@@ -57,9 +57,10 @@ for the bots, 6 for the gateways, 15 for the rest of the executors and 3 for the
 
 ## The CPU plan
 
-With the batch path a build costs 30 us on a loaded CPU and the rest of a worker 6, so the plan's constants were wrong in both directions: us-east-2 had four workers for the load of
+With the batch path a build costs 24 us on a loaded CPU and the rest of a worker 9, or 13 with caps, so the plan's constants were wrong in both directions: us-east-2 had four workers for the load of
 five, and 2,100 bots had five CPUs for the load of eight. The bots now get their CPUs first, up to a quarter of the machine. At 200,000/s the ledger has one, and background
-work may then also use the emulator's. Without pinning, 113,000/s landed instead of 128,000 (one run each).
+work may then also use the emulator's. A first version assumed 30 and 6 us, and left Tokyo two workers in `surge.toml`, where its shards alone need 2.5.
+The cost of a build with AVX-512, 12 us, is an estimate. No plan was timed against another on one binary, except that of the table above. Without pinning, 113,000/s landed instead of 128,000 (one run each).
 
 ## The ledger on separate machines
 

@@ -8,10 +8,10 @@ use quorate_config::Topology;
 use quorate_scheduling::CpuList;
 
 /// CPU time in microseconds per intent, for a process that is busy enough to work in batches.
-const WORKER_US: f64 = 6.0;
+const WORKER_US: f64 = 10.0;
 /// What an executor adds for an intent that it builds and signs, singly and in eight lanes.
-const BUILD_US: f64 = 30.0;
-const BATCH_BUILD_US: f64 = 15.0;
+const BUILD_US: f64 = 24.0;
+const BATCH_BUILD_US: f64 = 12.0;
 /// An executor outside the nearest quorums still builds about this share of the intents.
 const MIN_BUILD_SHARE: f64 = 0.3;
 /// With `LEDGER_BASE_LOAD`, it includes a part of the background work of all processes.
@@ -194,7 +194,7 @@ mod tests {
         let expected = [
             "executors 5+5+5+5+5, emulator 2, bots 2, ledger 3",
             "executors 6+6+5+5+4, emulator 2, bots 3, ledger 1",
-            "executors 6+6+4+4+3, emulator 2, bots 6, ledger 1",
+            "executors 5+5+5+4+4, emulator 2, bots 6, ledger 1",
         ];
         assert_eq!(plans.each_ref().map(CpuPlan::to_string), expected);
         assert_eq!(plans.map(|plan| plan.background.0.len()), [3, 3, 3]);
