@@ -5,6 +5,7 @@ use quorate_wire::{IntentTerms, KeyHead, Message};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Shard, SharedQueries};
+use crate::batch::Batch;
 use crate::compact::{CompactContent, CompactMessage};
 use crate::context::Context;
 use crate::intent_index::IntentIndex;
@@ -37,11 +38,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             message => return self.handle_full_message(sender, message, batch_index),
         };
         let compact = CompactMessage { sender, check, content, received_us: self.now_us };
-        let indexes = self.list_by_prefix(prefix, batch_index);
-        if indexes.is_empty() {
-            self.early_messages.insert(prefix, compact);
+        if batch_index.is_none() && self.intents.iter_by_prefix(prefix).next().is_none() {
+            return self.early_messages.insert(prefix, compact);
         }
-        for index in indexes {
+        for index in self.list_unfinished_by_prefix(prefix, batch_index) {
             let Some((intent, mut context)) = self.open_intent(index) else { continue };
             if let (CompactContent::Vote { claim: Some(number), .. }, None) = (content, intent.get_voting()) {
                 intent.count_reservation(&mut context, sender, check, number);
@@ -57,11 +57,25 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         if self.shared.view.unable_to_submit.contains(sender) {
             return;
         }
-        for index in self.list_by_prefix(prefix, batch_index) {
+        for index in self.list_unfinished_by_prefix(prefix, batch_index) {
             if let Some(voting) = self.intents.get_mut(index).and_then(|entry| entry.intent.get_voting_mut()) {
                 voting.handle_send_notice(self.now_us, sender);
             }
         }
+    }
+
+    /// Does as [`Self::list_by_prefix`], but returns nothing if only a finished batch has `prefix`. A late vote or notice
+    /// changes nothing there, and so need not split it.
+    fn list_unfinished_by_prefix(
+        &mut self,
+        prefix: KeyPrefix,
+        batch_index: Option<IntentIndex>,
+    ) -> SmallVec<[IntentIndex; 2]> {
+        let is_finished = |index| self.find_batch(index).is_some_and(Batch::is_finished);
+        if batch_index.is_none() && self.intents.iter_by_prefix(prefix).all(is_finished) {
+            return SmallVec::new();
+        }
+        self.list_by_prefix(prefix, batch_index)
     }
 
     /// Returns `batch_index`, or else the intents with `prefix`, after each has left any batch.
