@@ -49,7 +49,7 @@ pub enum Event {
         voters: ExecutorSet,
     },
     Sent,
-    /// The driver puts this in place of a `Sent` whose copy it did not hand to the transport.
+    /// The driver puts this in place of a `Sent` whose transmission it did not hand to the transport.
     NotSent {
         cause: &'static str,
     },

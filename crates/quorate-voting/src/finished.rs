@@ -93,7 +93,7 @@ impl Finished {
         Self { outcome: member.outcome.clone(), own_version: member.own_version, ..*self }
     }
 
-    /// Tells the peers of a receipt. That stops their backup copies, so it is as urgent as a vote.
+    /// Tells the peers of a receipt. That stops their repeats, so it is as urgent as a vote.
     pub fn announce_landing(&self, context: &mut Context) {
         let message = self.to_compact_outcome().unwrap_or_else(|| self.to_message(context, false));
         context.send_with_delivery(context.shared.cluster.peers, message, Delivery::LIVE);
@@ -128,7 +128,7 @@ impl Finished {
         Message::Outcome { outcome: Box::new(self.outcome.clone()), is_synced: self.is_synced(context), is_ingress }
     }
 
-    /// Takes the optional fields from another source's copy of the outcome. Returns false if that contradicts this one.
+    /// Takes the optional fields from another source's replica of the outcome. Returns false if that contradicts this one.
     pub fn merge_outcome(&mut self, context: &mut Context, other: &Outcome) -> bool {
         if !self.outcome.agrees_with(other) {
             context.report_event(Event::Contradiction);

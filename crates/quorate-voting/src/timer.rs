@@ -24,7 +24,7 @@ pub(super) enum Timer {
     MissingInput,
     /// The peers' votes, closes or acknowledgements are overdue.
     Retry,
-    /// This executor's next copy to the ledger is due.
+    /// This executor's next transmission to the ledger is due.
     Send,
     /// No outcome has followed the deadline, and the ingress starts the termination.
     Termination,

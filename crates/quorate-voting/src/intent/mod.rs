@@ -61,7 +61,7 @@ pub(super) struct Intent<W> {
     record_querying_peers: ExecutorSet,
     /// Peers that have synced the outcome.
     synced_peers: ExecutorSet,
-    /// Peers that have sent their copy of the outcome, and so all that they know of its action.
+    /// Peers that have sent their replica of the outcome, and so all that they know of its action.
     reporting_peers: ExecutorSet,
     /// A client has got `pending` although the outcome was known here.
     has_missed_answer: bool,

@@ -1,4 +1,5 @@
-//! What a shard knows of its link to the ledger: how early a copy must leave, and whether one is lost or only queued.
+//! What a shard knows of its link to the ledger: how early a transmission must leave, and whether one is lost or only
+//! queued.
 
 mod queue_model;
 
@@ -9,16 +10,16 @@ use quorate_wire::{CONGESTION_DELAY_US, LedgerDelay};
 
 use self::queue_model::QueueModel;
 
-/// The least time between a copy's predicted arrival and its deadline. It covers the error of cluster time and a
+/// The least time between a transmission's predicted arrival and its deadline. It covers the error of cluster time and a
 /// preemption inside the system call.
 pub const FIRST_MARGIN_US: u64 = 3_000;
 const REPEAT_MARGIN_US: u64 = 8_000;
-/// A copy cannot be recalled from the link's queue, and on a full link that queue can grow this many times over before
-/// a pong shows it. Copies therefore wait in the executor. `journal/ledger-link.md` compares other values.
+/// A transmission cannot be recalled from the link's queue, and on a full link that queue can grow this many times over
+/// before a pong shows it. Copies therefore wait in the executor. `journal/ledger-link.md` compares other values.
 const BACKLOG_MARGIN_FACTOR: u64 = 3;
-/// The same for the wait that the copies in flight predict.
+/// The same for the wait that the transmissions in flight predict.
 const IN_FLIGHT_MARGIN_FACTOR: u64 = 2;
-/// At most one copy per interval is timed.
+/// At most one transmission per interval is timed.
 const SAMPLE_INTERVAL_US: u64 = 1_000;
 const MAX_SAMPLE_COUNT: usize = 256;
 /// One repeat per interval needs no evidence of a loss. Its receipt gives that evidence for the others.
@@ -26,7 +27,7 @@ const PROBE_INTERVAL_US: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransmissionKind {
-    /// The sender knows of no other copy.
+    /// The sender knows of no other transmission.
     First,
     Repeat,
 }
@@ -34,7 +35,7 @@ pub enum TransmissionKind {
 #[derive(Default)]
 pub struct LedgerLink {
     pub delay: LedgerDelay,
-    /// The timed copies that were sent after the newest answered one, with their send times and numbers.
+    /// The timed transmissions that were sent after the newest answered one, with their send times and numbers.
     samples: VecDeque<(IntentKey, u64, u64)>,
     queue_model: QueueModel,
     next_sample_us: u64,
@@ -65,8 +66,8 @@ impl LedgerLink {
         }
     }
 
-    /// Returns the time beyond the one-way delay that a copy needs before its deadline. A repeat is rarely needed, so it
-    /// takes less risk of a growing queue.
+    /// Returns the time beyond the one-way delay that a transmission needs before its deadline. A repeat is rarely
+    /// needed, so it takes less risk of a growing queue.
     pub(super) fn compute_margin_us(&self, kind: TransmissionKind) -> u64 {
         let LedgerDelay { queue_us, peak_queue_us, .. } = self.delay;
         match kind {
@@ -75,23 +76,25 @@ impl LedgerLink {
         }
     }
 
-    /// Returns the further margin that a congested link requires. A copy that `was_held` allows for the recent peak:
-    /// otherwise all such copies would leave at once when the queue has drained, and be late in the queue that they form.
+    /// Returns the further margin that a congested link requires. A transmission that `was_held` allows for the recent
+    /// peak: otherwise all such transmissions would leave at once when the queue has drained, and be late in the queue
+    /// that they form.
     pub(super) fn compute_backlog_margin_us(&self, was_held: bool) -> u64 {
         let peak_us = if was_held && self.delay.is_congested { self.delay.peak_queue_us } else { 0 };
         BACKLOG_MARGIN_FACTOR * self.delay.get_backlog_us().max(peak_us)
     }
 
-    /// Returns the further margin that the copies in flight require on a congested link.
+    /// Returns the further margin that the transmissions in flight require on a congested link.
     pub(super) fn compute_in_flight_margin_us(&self, now_us: u64) -> u64 {
         let drain_time_us = self.queue_model.predict_drain_time_us(now_us).filter(|_| self.delay.is_congested);
         IN_FLIGHT_MARGIN_FACTOR * drain_time_us.unwrap_or(0).saturating_sub(self.delay.round_trip_us)
     }
 
-    /// Returns whether to repeat a copy whose outcome, without a queue, was due at `overdue_us`.
+    /// Returns whether to repeat a transmission whose outcome, without a queue, was due at `overdue_us`.
     ///
-    /// A timeout alone takes a slow ledger for a lossy one, and every repeat makes it slower. The copy counts as lost only
-    /// once it has waited longer than this shard's recent copies, of which an unanswered one counts with its age.
+    /// A timeout alone takes a slow ledger for a lossy one, and every repeat makes it slower. The transmission counts
+    /// as lost only once it has waited longer than this shard's recent transmissions, of which an unanswered one counts
+    /// with its age.
     pub(super) fn try_admit_repeat(&mut self, now_us: u64, overdue_us: u64, round_trip_us: u64) -> bool {
         let unanswered_us = self.samples.front().map_or(0, |sample| now_us - sample.1);
         let queue_us = self.receipt_time_us.max(unanswered_us).saturating_sub(round_trip_us);
@@ -123,7 +126,7 @@ mod tests {
     }
 
     #[test]
-    fn only_probes_leave_until_a_later_copy_is_answered() {
+    fn only_probes_leave_until_a_later_transmission_is_answered() {
         let (mut link, keys) = (create_link(0, 0), [IntentKey([1; 16]), IntentKey([2; 16])]);
         link.record_send(0, keys[0]);
         assert_eq!(count_admitted_repeats(&mut link, 7_000, 7_000), 1);
@@ -150,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn backlog_holds_a_first_copy_and_repeats_that_a_longer_route_does_not() {
+    fn backlog_holds_a_first_transmission_and_repeats_that_a_longer_route_does_not() {
         let mut link = create_link(50_000, 50_000);
         let list_margins_us =
             |link: &LedgerLink| [false, true].map(|was_held| link.compute_backlog_margin_us(was_held));

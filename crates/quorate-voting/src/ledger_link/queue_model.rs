@@ -1,23 +1,24 @@
-//! Predicts a new copy's wait on a full link from the copies that are in flight and the rate of their receipts.
+//! Predicts a new transmission's wait on a full link from the transmissions that are in flight and the rate of their
+//! receipts.
 //!
-//! A ping describes the queue of one round trip ago, whereas this count includes every copy since.
+//! A ping describes the queue of one round trip ago, whereas this count includes every transmission since.
 
 use std::collections::VecDeque;
 
 /// The rate is that of the receipts in this period. An older one says nothing about the link.
 const RATE_PERIOD_US: u64 = 50_000;
-/// Fewer copies in a period are too few to fill a link, or to give its rate.
+/// Fewer transmissions in a period are too few to fill a link, or to give its rate.
 const MIN_ANSWERED_COUNT: u64 = 32;
 
 #[derive(Default)]
 pub(super) struct QueueModel {
     sent_count: u64,
-    /// The times of recent receipts, each with the number of copies through the answered one.
+    /// The times of recent receipts, each with the number of transmissions through the answered one.
     receipts: VecDeque<(u64, u64)>,
 }
 
 impl QueueModel {
-    /// Returns the copy's number.
+    /// Returns the transmission's number.
     pub fn record_send(&mut self) -> u64 {
         self.sent_count += 1;
         self.sent_count
@@ -28,7 +29,7 @@ impl QueueModel {
         self.receipts.push_back((now_us, transmission_number));
     }
 
-    /// Returns the time until the copies in flight are answered at the recent rate, if that is known.
+    /// Returns the time until the transmissions in flight are answered at the recent rate, if that is known.
     pub fn predict_drain_time_us(&self, now_us: u64) -> Option<u64> {
         let (&(first_us, first_number), &(last_us, last_number)) = self.receipts.front().zip(self.receipts.back())?;
         let answered_count = last_number - first_number;

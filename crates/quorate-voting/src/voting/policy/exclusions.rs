@@ -14,7 +14,7 @@ use crate::timer::Timer;
 
 /// How often an executor that waits for the preferred set reads the failure detector.
 const SUSPICION_POLL_US: u64 = 5_000;
-/// What two syncs, a build and the margin of a first copy add to the delays between a vote and a landing.
+/// What two syncs, a build and the margin of a first transmission add to the delays between a vote and a landing.
 const LANDING_MARGIN_US: u64 = 10_000;
 const DEFAULT_WINDOW_US: u64 = DEFAULT_WINDOW_MS as u64 * 1000;
 /// With this much time left, a later round makes up for a needless exclusion, whereas a tie that waits for a stalled
@@ -41,7 +41,7 @@ fn find_possible_origins(view: &View, remaining_us: u64) -> ExecutorSet {
 fn find_impaired_executors(context: &Context, faulty: ExecutorSet, includes_cut_links: bool) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     let suspects = view.suspected | view.overdue | view.lagging | context.get_divergent_peers();
-    // A backlog makes every executor slow, and votes without an exclusion would then add copies to the ledger.
+    // A backlog makes every executor slow, and votes without an exclusion would then add transmissions to the ledger.
     if faulty.is_empty() && context.shared.build_queue.is_deferring(context.now_us) {
         return suspects;
     }

@@ -1,7 +1,8 @@
 //! Sends certified bytes to the ledger. `journal/first-submitter.md` has the measurements.
 //!
-//! A certificate holder that knows of no copy waits for its turn, sends the *first copy*, and tells its peers. Nothing
-//! but the deadline withholds that copy. Once a copy is known, every holder sends *repeats* if it appears to be lost.
+//! A certificate holder that knows of no transmission waits for its turn, sends the *first transmission*, and tells its
+//! peers. Nothing but the deadline withholds that transmission. Once a transmission is known, every holder sends
+//! *repeats* if it appears to be lost.
 
 mod order;
 
@@ -19,28 +20,28 @@ use crate::timer::Timer;
 
 /// How much longer than the ledger's round trip a receipt takes without a queue.
 const RECEIPT_MARGIN_US: u64 = 5_000;
-/// An executor stops waiting for its peers this long before its copy would be too late.
+/// An executor stops waiting for its peers this long before its transmission would be too late.
 const LAST_CHANCE_MARGIN_US: u64 = 10_000;
-/// A first copy that would arrive late is tried again at this interval, because the link's delay may fall.
+/// A first transmission that would arrive late is tried again at this interval, because the link's delay may fall.
 const HELD_TRANSMISSION_INTERVAL_US: u64 = 5_000;
 /// Without receipts, the connection gets the bytes again at this interval.
 const BLIND_RESEND_INTERVAL_US: u64 = 100_000;
 
 #[derive(Clone, Copy)]
-struct KnownCopy {
+struct KnownTransmission {
     sender: ExecutorIndex,
-    /// When this executor sent the copy, or heard of it.
+    /// When this executor sent the transmission, or heard of it.
     time_us: u64,
 }
 
 #[derive(Clone, Default)]
 pub struct Submission {
-    /// When this executor sends the first copy, if it knows of none by then.
+    /// When this executor sends the first transmission, if it knows of none by then.
     first_turn: Option<Turn>,
-    /// This executor's newest copy, or else the first that a peer has announced.
-    known_copy: Option<KnownCopy>,
+    /// This executor's newest transmission, or else the first that a peer has announced.
+    known_transmission: Option<KnownTransmission>,
     send_count: u32,
-    /// A copy was due, but was not predicted to arrive in time.
+    /// A transmission was due, but was not predicted to arrive in time.
     was_held: bool,
 }
 
@@ -49,16 +50,18 @@ impl Submission {
         self.send_count > 0
     }
 
-    /// Makes the first copy due at once. The turns follow from the votes, but a grant may reach their holders later.
+    /// Makes the first transmission due at once. The turns follow from the votes, but a grant may reach their holders
+    /// later.
     pub fn skip_turns(&mut self, now_us: u64) {
         self.first_turn = Some(Turn { rank: 0, time_us: now_us, notice_due_us: None });
     }
 
     pub fn handle_notice(&mut self, now_us: u64, sender: ExecutorIndex) {
-        self.known_copy.get_or_insert(KnownCopy { sender, time_us: now_us });
+        self.known_transmission.get_or_insert(KnownTransmission { sender, time_us: now_us });
     }
 
-    /// Sends the certified bytes of `candidate` if a copy is due. The peers in `mismatched` do not have those bytes.
+    /// Sends the certified bytes of `candidate` if a transmission is due. The peers in `mismatched` do not have those
+    /// bytes.
     pub fn send_due_transmission(
         &mut self,
         context: &mut Context,
@@ -72,10 +75,10 @@ impl Submission {
         if !timers.is_stopped(Timer::Send) && !timers.has_expired(Timer::Send, now_us) {
             return;
         }
-        let due_kind = match self.known_copy {
-            // Only a block shows a landing on such a ledger, so no copy can wait for the fate of another.
+        let due_kind = match self.known_transmission {
+            // Only a block shows a landing on such a ledger, so no transmission can wait for the fate of another.
             _ if context.shared.ledger_link.delay.lacks_receipts => Some(TransmissionKind::First),
-            Some(copy) => self.poll_repeat(context, copy).then_some(TransmissionKind::Repeat),
+            Some(transmission) => self.poll_repeat(context, transmission).then_some(TransmissionKind::Repeat),
             None => {
                 let find_turn = || order::find_first_turn(context, records, certificate, mismatched);
                 let due_us =
@@ -90,7 +93,7 @@ impl Submission {
         let window = SendWindow {
             time_us: context.shared.view.is_clock_bounded.then(|| context.get_cluster_time_us()),
             deadline_ms: context.header.get_terms().deadline_ms.min(lease_end_ms + get_one_way_us(context) / 1000),
-            // This margin does not advance the turns, or every holder would send a first copy.
+            // This margin does not advance the turns, or every holder would send a first transmission.
             transit_us: compute_transit_us(context, kind)
                 + link.compute_backlog_margin_us(self.was_held).max(link.compute_in_flight_margin_us(now_us)),
         };
@@ -104,8 +107,9 @@ impl Submission {
     }
 
     fn record_send(&mut self, context: &mut Context) {
-        let own_copy = KnownCopy { sender: context.shared.cluster.get_own_index(), time_us: context.now_us };
-        let is_first = self.known_copy.replace(own_copy).is_none();
+        let own_transmission =
+            KnownTransmission { sender: context.shared.cluster.get_own_index(), time_us: context.now_us };
+        let is_first = self.known_transmission.replace(own_transmission).is_none();
         self.send_count += 1;
         if context.shared.ledger_link.delay.lacks_receipts {
             if self.send_count == 1 {
@@ -114,7 +118,7 @@ impl Submission {
             return context.header.timers.set(Timer::Send, context.now_us + BLIND_RESEND_INTERVAL_US);
         }
         context.report_event(Event::Sent);
-        // The receipt of a resend cannot be told from that of an earlier copy.
+        // The receipt of a resend cannot be told from that of an earlier transmission.
         if self.send_count == 1 {
             for key in std::iter::once(context.header.key).chain(context.header.iter_other_keys()) {
                 context.shared.ledger_link.record_send(context.now_us, key);
@@ -123,29 +127,30 @@ impl Submission {
         if is_first {
             context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix() });
         }
-        context.header.timers.set(Timer::Send, self.compute_overdue_us(context, own_copy));
+        context.header.timers.set(Timer::Send, self.compute_overdue_us(context, own_transmission));
     }
 
-    /// Returns whether to repeat `copy` now. Otherwise it sets the timer for the next decision.
-    fn poll_repeat(&self, context: &mut Context, copy: KnownCopy) -> bool {
-        let (now_us, overdue_us) = (context.now_us, self.compute_overdue_us(context, copy));
+    /// Returns whether to repeat `transmission` now. Otherwise it sets the timer for the next decision.
+    fn poll_repeat(&self, context: &mut Context, transmission: KnownTransmission) -> bool {
+        let (now_us, overdue_us) = (context.now_us, self.compute_overdue_us(context, transmission));
         if !context.poll_time(Timer::Send, overdue_us) {
             return false;
         }
-        let interval_us = ((now_us - copy.time_us) / 2).max(HELD_TRANSMISSION_INTERVAL_US);
+        let interval_us = ((now_us - transmission.time_us) / 2).max(HELD_TRANSMISSION_INTERVAL_US);
         context.header.timers.set(Timer::Send, now_us + interval_us);
         let round_trip_us = 2 * get_one_way_us(context);
         context.shared.ledger_link.try_admit_repeat(now_us, overdue_us, round_trip_us)
     }
 
-    /// Returns when the outcome of `copy` is overdue on a link without a queue.
-    fn compute_overdue_us(&self, context: &Context, copy: KnownCopy) -> u64 {
+    /// Returns when the outcome of `transmission` is overdue on a link without a queue.
+    fn compute_overdue_us(&self, context: &Context, transmission: KnownTransmission) -> u64 {
         if self.has_sent() {
-            copy.time_us + compute_backoff_us(2 * get_one_way_us(context) + RECEIPT_MARGIN_US, self.send_count - 1)
+            transmission.time_us
+                + compute_backoff_us(2 * get_one_way_us(context) + RECEIPT_MARGIN_US, self.send_count - 1)
         } else {
             compute_due_us(
                 context,
-                order::find_backup_turn(context, copy.sender, copy.time_us),
+                order::find_backup_turn(context, transmission.sender, transmission.time_us),
                 TransmissionKind::Repeat,
             )
         }
@@ -158,7 +163,7 @@ fn get_one_way_us(context: &Context) -> u64 {
     settings.ledger_delays_us[settings.own_index].max(context.shared.ledger_link.delay.round_trip_us / 2)
 }
 
-/// Returns how long before the deadline a copy must leave.
+/// Returns how long before the deadline a transmission must leave.
 fn compute_transit_us(context: &Context, kind: TransmissionKind) -> u64 {
     get_one_way_us(context) + context.shared.ledger_link.compute_margin_us(kind)
 }
@@ -167,9 +172,9 @@ fn compute_transit_us(context: &Context, kind: TransmissionKind) -> u64 {
 fn compute_due_us(context: &Context, turn: Turn, kind: TransmissionKind) -> u64 {
     let last_chance_us =
         context.get_deadline_us().saturating_sub(compute_transit_us(context, kind) + LAST_CHANCE_MARGIN_US);
-    // A quorum of earlier senders includes a healthy one, so an executor far from the ledger need not send on speculation.
-    // If their notices are overdue, or not due within the window, the order is in doubt and they may be waiting too.
-    // A backlog makes all notices late, and further copies would add to it.
+    // A quorum of earlier senders includes a healthy one, so an executor far from the ledger need not send on
+    // speculation. If their notices are overdue, or not due within the window, the order is in doubt and they may be
+    // waiting too. A backlog makes all notices late, and further transmissions would add to it.
     let notice_period_us =
         last_chance_us..context.get_deadline_us().saturating_sub(FIRST_MARGIN_US + LAST_CHANCE_MARGIN_US);
     let is_order_plausible = turn.notice_due_us.is_none_or(|due_us| notice_period_us.contains(&due_us))

@@ -1,6 +1,7 @@
-//! The order in which certificate holders send the first copy, and in which they back up a peer's.
+//! The order in which certificate holders send the first transmission, and in which they back up a peer's.
 //!
-//! It only saves duplicates. Executors that disagree on it cost one duplicate or one bounded wait, never the copy.
+//! It only saves duplicates. Executors that disagree on it cost one duplicate or one bounded wait, never the
+//! transmission.
 
 use quorate_rules::Certificate;
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
@@ -12,15 +13,15 @@ use crate::voting::records::Records;
 
 /// The time between two turns on links without jitter. It exceeds the delay of a notice inside a region.
 const TURN_US: u64 = 2_000;
-/// Copies that arrive less than this apart are tied. A peer that loses the tie goes first only if it is earlier by twice
-/// as much, so that two executors with slightly different measurements do not wait for each other.
+/// Transmissions that arrive less than this apart are tied. A peer that loses the tie goes first only if it is earlier
+/// by twice as much, so that two executors with slightly different measurements do not wait for each other.
 const TIE_US: u64 = 2_000;
 /// A vote or a notice is overdue this long after its expected arrival.
 const ARRIVAL_MARGIN_US: u64 = 5_000;
 
 type VoteTimes = SmallVec<[(ExecutorIndex, u64); MAX_EXECUTOR_COUNT]>;
 
-/// An executor's position among the senders of a copy.
+/// An executor's position among the senders of a transmission.
 #[derive(Clone, Copy)]
 pub struct Turn {
     /// The number of peers that precede it.
@@ -31,8 +32,8 @@ pub struct Turn {
     pub notice_due_us: Option<u64>,
 }
 
-/// Returns the turn in which this executor, which has just got `certificate` and its bytes, sends the first copy unless
-/// a peer announces one. The peers in `mismatched` do not have those bytes.
+/// Returns the turn in which this executor, which has just got `certificate` and its bytes, sends the first
+/// transmission unless a peer announces one. The peers in `mismatched` do not have those bytes.
 pub fn find_first_turn(
     context: &Context,
     records: &Records,
@@ -63,7 +64,7 @@ pub fn find_first_turn(
         let wins_tie = get_tie_order(peer) < get_tie_order(own_index);
         let turn_us = TURN_US + view.link_excess_us[peer].max(view.quorum_excess_us / 2);
         if settings.regions[peer] == settings.regions[own_index] {
-            // A peer whose certificate needs the vote that leaves now gets the notice with it, and sends no copy.
+            // A peer whose certificate needs the vote that leaves now gets the notice with it, and sends no transmission.
             if wins_tie && compute_certified_us(vote) < now_us + cluster.get_delay_us(own_index, peer) {
                 rank += 1;
                 near_turns_us += turn_us;
@@ -110,8 +111,8 @@ fn list_vote_times_us(
     times_us
 }
 
-/// Returns the turn in which this executor repeats the copy that `sender` announced at `notice_us`, if the link has no
-/// queue. The sender is first, and then the executors whose copy would arrive sooner.
+/// Returns the turn in which this executor repeats the transmission that `sender` announced at `notice_us`, if the link
+/// has no queue. The sender is first, and then the executors whose transmission would arrive sooner.
 pub fn find_backup_turn(context: &Context, sender: ExecutorIndex, notice_us: u64) -> Turn {
     let cluster = &context.shared.cluster;
     let ledger_delays_us = &cluster.settings.ledger_delays_us;
