@@ -22,6 +22,11 @@ pub trait Driver: Builder + Clock + Ledger + Log + StopFlag + Store + StoreRepai
 
     fn send_reply(&self, waiter: Self::Waiter, reply: Reply);
 
+    /// Drains `replies`. A driver can wake each client's connection once for all of its replies.
+    fn send_replies(&self, replies: &mut Vec<(Self::Waiter, Reply)>) {
+        replies.drain(..).for_each(|(waiter, reply)| self.send_reply(waiter, reply));
+    }
+
     /// Drains a shard's `events`, which happened at cluster time `time_us`.
     fn record_events(&self, shard_index: usize, time_us: u64, events: &mut Vec<(IntentKey, Event)>);
 

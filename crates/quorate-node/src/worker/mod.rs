@@ -75,6 +75,8 @@ pub struct ShardWorker<D: Driver> {
     deferred_inputs: DeferredInputs<D::Waiter>,
     backups: HeldBackups<D::Waiter>,
     calls: HeldCalls<D::Waiter>,
+    /// The rejections and promotions of the present pass. In an overload they outnumber the answers.
+    admission_replies: Vec<(D::Waiter, Reply)>,
     /// The value that was last published.
     earliest_close: Option<BlockTime>,
     /// The input for the router that the present pass has produced.
@@ -98,6 +100,7 @@ impl<D: Driver> ShardWorker<D> {
             deferred_inputs: DeferredInputs::new(),
             backups: HeldBackups::new(),
             calls: HeldCalls::new(),
+            admission_replies: Vec::new(),
             earliest_close: None,
             outgoing: Vec::new(),
             unsynced_batches: VecDeque::new(),
@@ -137,6 +140,7 @@ impl<D: Driver> ShardWorker<D> {
         self.backups.set_path(path);
         self.admit_inputs(inputs);
         self.promote_backups();
+        self.node.driver.send_replies(&mut self.admission_replies);
         self.handle_deferred_inputs();
         let has_backlog = self.node.is_batching(self.now_us) || self.shard.has_backlog();
         if self.calls.find_timeout_us().is_some_and(|due_us| due_us <= self.now_us || !has_backlog) {
@@ -183,7 +187,8 @@ impl<D: Driver> ShardWorker<D> {
         let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
         let is_rejected = matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request.key, request.token, request.flags.priority, request.deadline_ms));
         if is_rejected || is_deferred && self.deferred_inputs.is_full() {
-            return self.node.reject_input(input);
+            let rejection = input.into_waiter().map(|waiter| (waiter, Reply::Rejected(Rejection::Overloaded)));
+            return self.admission_replies.extend(rejection);
         }
         if !is_deferred {
             return self.handle_input(input);
@@ -215,7 +220,7 @@ impl<D: Driver> ShardWorker<D> {
             // In an overload this saves the validation of every rejected trigger's backup.
             let is_admitted = self.admits_request(backup.key, backup.token, backup.priority, backup.deadline_ms);
             let reply = if is_admitted { Reply::Promoted } else { Reply::Rejected(Rejection::Overloaded) };
-            self.node.driver.send_reply(backup.waiter, reply);
+            self.admission_replies.push((backup.waiter, reply));
         }
     }
 
