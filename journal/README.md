@@ -15,6 +15,7 @@ replace it. The [docs](../README.md#documentation) describe the present.
 
 ## Voting
 
+- [The batch path](batch-path.md)
 - [Who sends the first copy](first-submitter.md)
 - [The collision policy and the order of submitters](collision-policy.md)
 - [What a vote logs: the token, the action and the charge](logged-votes.md)

@@ -1,0 +1,82 @@
+# The batch path
+
+## Problem
+
+At 100,000 intents/s the workers were busy in every region, and 13% of the triggers missed. Beside the signature, most of their time went to
+the shard and the peer codec. An intent's state is about 2.5 kB, and about twelve inputs visit it: the request, the build, two syncs, the votes, the notice,
+the outcome, the acknowledgements and a timer. Each visit is a queue entry, a look-up, several cache misses and one run of the state machine.
+
+## Options
+
+| Option | Shard and codec, us per intent | Why not |
+| --- | --- | --- |
+| One state per intent | 7.2 (measured) | |
+| A separate fast path with arrays and one vote per batch, which falls back to single intents | 1.9 (a prototype without faults, timers, events or caps) | It needs a second copy of deferral, exclusions, the standby vote, relays, send turns and claims. Without them every batch falls back when an executor fails, which is when the capacity is needed. |
+| A batch as one large intent with a combined version | Not built | Its votes mean nothing to an executor that has another batch with one of its ids. |
+| **The first member's state machine, run for all members** | **4.1** (measured) | |
+
+The figures are from `quorate-replay --rate 50000` on a quiet Zen 3, with batches of 16.5, in one run each.
+
+## Choice
+
+A batch is an ordinary intent with a list of members. Its context repeats each event, log record, message and transaction for them. The voting rules exist
+once, a batch of one is the old path, and the log's and the store's formats did not change.
+
+- **Messages list their members** instead of hashing them. Twelve bytes per vote are what a single vote costs, and a receiver can then expand any message without state. So
+  executors need not agree on batches, and may have different shard counts.
+- **One operation handles every deviation:** split the batch by a set of positions, and substitute the member's request, version and claim in a copy of the state.
+- **A member has one version and one claim.** Votes often arrive before the build, so the first input that names a version binds it, and the build is compared with that. The
+  model finds a violation within two steps without any one of these comparisons.
+- **An outcome runs the single intent's code** for each member, on one copy of the state. It costs about 0.7 us, and later changes to charges and tokens needed no counterpart.
+- **Members share the tie breaker** of the first, also after a split. With its own key, a member that left at one of two equally near executors could be deferred by both.
+- **Receipts wait up to 2 ms** for those of the other members, and the result is the same after any delay.
+- **An ingress holds requests for up to 2 ms, but only under a present or recurring backlog.** The first form held them for the half second after any stall.
+
+## What it gains
+
+Everything ran on one 32-vCPU Zen 3 machine without AVX-512, with `capacity.toml` for 6 s. **Each cell is one run,** and the old and the new build alternated.
+
+| | Before | With batches |
+| --- | --- | --- |
+| Replay: shard, peer receive, peer send, us | 5.56, 1.11, 0.49 | 2.96, 0.79, 0.35 |
+| 100,000/s: missed; the busiest executor's us | 13%; 46.0 | None; 39.3 |
+| 160,000/s offered: landed per second | 104,000 | 133,000 |
+| 130,000/s offered with caps, before the fix of the accounts' lock | 23,000 | 32,000 |
+
+With that fix and a CPU plan for the new costs, and timers around the workers' three jobs:
+
+| Load | Missed | Batch size, p50 by region | Build, us per build | Shard, us per intent | Network lock, share of the time |
+| --- | --- | --- | --- | --- | --- |
+| 150,000/s, two runs | 1.2 and 8.6% | 31, 20, 24 and 28, 19, 22 | 23 to 26 | 6.4 to 7.0 | 38 to 41% |
+| The same with 1 GiB of huge pages instead of 384 MiB, two runs | 10.7% and none | 30, 21, 25 and 30, 22, 23 | 24 to 25 | 6.2 to 7.5 | 39 to 42% |
+| The same with a hold of 5 ms | 4.9% | 32, 32, 32 | 23 to 24 | 6.5 | 40% |
+| The same with caps | 12.6% | 26, 19, 16 | 25 to 27 | 10.0 | 53% |
+| 175,000/s | 11.9% | 25, 20, 20 | 23 to 24 | 7.5 | 48% |
+| `peak.toml`: p99 of 45.8, 45.7 and 81.3 ms | None | 2, 1, 2 | 24 to 25 | 18 | 39% |
+| `surge.toml` through second 13 | 51% | 21, 16, 18 | 22 to 24 | 7.5 per offered intent | 55% |
+
+The shard's and the lock's figures are New York's, and include their system calls. A batch's size is the smallest that any executor's explanation of a sampled intent shows.
+Neither more huge pages nor a longer hold gained more than the runs differ, so both stay.
+
+**The targets are missed: 35 us per intent against 24, and about 150,000/s against 200,000.** A build takes 24 us instead of its 16 alone, probably because two vCPUs share a core. New York
+builds 85% of the intents, so its builds alone take 20 us. Three builds per intent are 14 of the 32 vCPUs at 200,000/s.
+
+Four later changes were not timed. Under a backlog the builder takes further batches to fill the signer's lanes, which by count saves 0.5 us per build with AVX-512. A complete outcome is not merged again.
+The rejections of a pass are sent together, because the shards took 220% of a CPU for 65,000 builds/s in the flood of `priority.toml`. And a late vote does not split a finished batch.
+
+## Wrong guesses
+
+- The first random scenarios gave every intent one or two siblings, and only 6% of their votes shared a message. Fewer and larger batches made that 21%.
+- The test of a divergent member passed without the comparison at the build, because a correct vote had already bound the version. It needs the divergent executor to be the slow one.
+- No random seed of 200 noticed that a recovering peer heard only of a batch's first member. That has a scripted test.
+- A profile of a real cluster on a machine with compilers showed nothing: the bots lagged by seconds.
+
+## Not done
+
+- **The network lock remains.** It is held for 2.6 us per intent instead of the 4.1 that an earlier profile showed on another machine, so it fills at about 380,000/s, or 280,000/s with caps. Decoding requests is only
+  a quarter of it. The next step is a lock per link, which needs a socket per peer.
+- **An executor that needs a disk read or a peer's word for each new key forms no batches,** and its single votes split those of its peers. That happens while it copies a long history, and past the filters' memory.
+  Its members could wait for their look-ups together.
+- **Spreading the signatures.** New York signs 85% of the intents and Tokyo 20 to 30%. An even share needs Frankfurt's and Tokyo's triggers to use each other's votes, which takes
+  117 ms instead of 41 and 77, for half of all triggers. On one machine the CPU plan has the same effect.
+- **One event per batch.** Events cost about 0.3 us per intent, and admission and explanations need them by key.
