@@ -29,6 +29,10 @@ const LINGER_MARGIN_US: u64 = 100_000;
 /// How long the policy expects further mismatches after one.
 const MISMATCH_HOLD_US: u64 = 2_000_000;
 
+/// A first question this long after an intent's deadline, or a block after a stall of this length, shows that peers have a backlog of
+/// terminations. It then counts for as long.
+pub(super) const BACKLOG_AGE_US: u64 = 1_000_000;
+
 pub(super) struct SharedState {
     pub cluster: Arc<Cluster>,
     pub view: View,
@@ -37,6 +41,8 @@ pub(super) struct SharedState {
     pub view_id: ViewId,
     pub closes: UndecidedCloses,
     pub member_waits: MemberWaits,
+    /// Until this time a peer counts as working through a backlog of terminations.
+    pub peer_backlog_end_us: u64,
     /// False during recovery: the shard then records, but neither sends, votes nor answers.
     pub is_active: bool,
     pub synced_sequence: LogSequence,
@@ -83,6 +89,7 @@ impl SharedState {
             view_id: ViewId::default(),
             closes: UndecidedCloses::default(),
             member_waits: MemberWaits::default(),
+            peer_backlog_end_us: 0,
             is_active: false,
             synced_sequence: 0,
             deferred_landing_count: 0,

@@ -174,7 +174,9 @@ impl MembershipTracker {
         if let Some(peers) = Some(self.find_uncovered_peers()).filter(|peers| !peers.is_empty()) {
             return Some(RecoveryWait::Document { peers });
         }
-        let (missing, failing) = (self.cluster.peers - self.find_replied_peers(), self.find_failing_peers(now_us));
+        // A reply from before the last change of the members is repeated.
+        let replied: ExecutorSet = self.iter_replies(epoch.number).map(|(peer, _)| peer).collect();
+        let (missing, failing) = (self.cluster.peers - replied, self.find_failing_peers(now_us));
         Some(match (missing - self.silent).is_empty() {
             true => RecoveryWait::Members { missing: self.get_members() & missing },
             false => RecoveryWait::Replies { missing, failing },

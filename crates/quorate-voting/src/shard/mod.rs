@@ -25,7 +25,7 @@ use smallvec::SmallVec;
 use self::landings::Receipt;
 use crate::build_result::BuildNumber;
 use crate::compact::EarlyMessages;
-use crate::context::{Context, Header, SharedState};
+use crate::context::{BACKLOG_AGE_US, Context, Header, SharedState};
 use crate::intent::{Client, Intent};
 use crate::intent_index::IntentIndex;
 use crate::retry_budget::Urgency;
@@ -37,6 +37,8 @@ use crate::{Effects, PREFETCH_BATCH_COUNT, SharedQueries};
 /// A batch of expired intents starts its termination at most this often. A build that has waited as long is a backlog.
 const TERMINATION_INTERVAL_US: u64 = 1_000;
 const TERMINATION_BATCH_COUNT: usize = 32;
+/// A quorum whose replies are later by more than this has a backlog too.
+const MAX_TERMINATION_EXCESS_US: u64 = 5_000;
 /// Under a backlog a batch has this size, so that expired intents cannot fill the memory.
 const BACKLOG_TERMINATION_BATCH_COUNT: usize = 2;
 /// The work on this many intents takes about as long as a load from memory.
@@ -57,6 +59,7 @@ pub struct Shard<W, Q> {
     receipts: Vec<Receipt>,
     /// The newest block passed to [`Shard::handle_block`].
     received_block: BlockTime,
+    block_received_us: u64,
     next_termination_us: u64,
     build_count: BuildNumber,
     build_count_at_new_slot: BuildNumber,
@@ -78,6 +81,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             early_messages: EarlyMessages::default(),
             receipts: Vec::new(),
             received_block: BlockTime::default(),
+            block_received_us: 0,
             next_termination_us: 0,
             build_count: 0,
             build_count_at_new_slot: 0,
@@ -348,6 +352,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
 
     /// Reports that every landing through `block` is in the outcome store or was passed to [`Shard::handle_landings`].
     pub fn handle_block(&mut self, block: BlockTime) {
+        let stall_us = self.now_us.saturating_sub(std::mem::replace(&mut self.block_received_us, self.now_us));
+        if stall_us > BACKLOG_AGE_US + self.shared.cluster.settings.slot_us && self.shared.is_active {
+            self.shared.peer_backlog_end_us = self.now_us + BACKLOG_AGE_US;
+        }
         self.received_block = block;
         self.update_followed_slot();
     }
@@ -469,7 +477,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             return;
         }
         self.next_termination_us = self.now_us + TERMINATION_INTERVAL_US;
-        let has_backlog = self.get_build_delay_us() > TERMINATION_INTERVAL_US;
+        // Most of a termination's work is at the peers.
+        let has_backlog = self.get_build_delay_us() > TERMINATION_INTERVAL_US
+            || self.shared.view.quorum_excess_us > MAX_TERMINATION_EXCESS_US;
         for _ in 0..if has_backlog { BACKLOG_TERMINATION_BATCH_COUNT } else { TERMINATION_BATCH_COUNT } {
             let Some(index) = self.shared.termination_queue.pop_front() else { return };
             self.dissolve_batch(index);

@@ -5,6 +5,8 @@
 //! members agree on it. The initiator is the ingress or, some slots after the bytes have expired, any executor with a
 //! record. A close names the slot that its sender has followed, so if bytes may have a certificate, the initiator asks after
 //! their expiry. Initiators take turns from the shard's termination queue, which yields to the builds.
+//!
+//! After an outage that queue takes seconds. A takeover would repeat its work at every executor, so it waits while peers make progress.
 
 use quorate_rules::{MemberState, RefusalValue, ViewId};
 use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
@@ -12,12 +14,14 @@ use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
 use super::candidates::Candidates;
 use super::prover::Prover;
 use super::records::Records;
-use crate::context::Context;
+use crate::context::{BACKLOG_AGE_US, Context};
 use crate::retry_budget::Urgency;
 use crate::timer::Timer;
 
 /// The slots after the expiry that the ingress has for its termination, before the next executor starts one.
 const TAKEOVER_SLOTS: Slot = 2;
+/// A backlog postpones a takeover at most this often, so that a stream of late requests cannot prevent it.
+const MAX_POSTPONEMENT_COUNT: u8 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Step {
@@ -34,6 +38,8 @@ pub struct Termination {
     step: Step,
     /// The followed slot at which this executor stops waiting for others.
     takeover_slot: Option<Slot>,
+    postponement_count: u8,
+    has_had_initiator: bool,
     /// The peers that wait for this executor's close.
     initiators: ExecutorSet,
     /// The peers that were asked for theirs. Asking one again takes a token, except for the first time after the expiry.
@@ -89,6 +95,10 @@ impl Termination {
 
     /// Notes that `peer` terminates the intent, and leaves it time for that.
     pub fn add_initiator(&mut self, context: &mut Context, peer: ExecutorIndex, is_proven: bool) {
+        let age_us = context.get_cluster_time_us().saturating_sub(context.header.deadline_ms.unwrap_or(0) * 1000);
+        if !std::mem::replace(&mut self.has_had_initiator, true) && age_us > BACKLOG_AGE_US {
+            context.shared.peer_backlog_end_us = context.now_us + BACKLOG_AGE_US;
+        }
         self.initiators.insert(peer);
         self.is_proven_by_peer |= is_proven;
         if self.step == Step::Passive {
@@ -118,13 +128,22 @@ impl Termination {
     /// Returns whether the others have had their time to terminate the intent.
     pub fn poll_takeover(&mut self, context: &mut Context, candidates: &Candidates, records: &Records) -> bool {
         let slot = *self.takeover_slot.get_or_insert_with(|| {
-            let cluster = &context.shared.cluster;
-            let own_order = context.header.get_tie_order(cluster.get_own_index());
-            let earlier = cluster.peers.filter(|peer| context.header.get_tie_order(peer) < own_order);
-            let last_slot = find_last_slot(context, candidates, records);
-            last_slot.max(context.shared.coverage.followed_slot) + TAKEOVER_SLOTS + earlier.len() as Slot
+            let last_slot = find_last_slot(context, candidates, records).max(context.shared.coverage.followed_slot);
+            last_slot + TAKEOVER_SLOTS + find_earlier_peers(context).len() as Slot
         });
-        context.poll_block(slot)
+        if !context.poll_block(slot) {
+            return false;
+        }
+        let senders: ExecutorSet = candidates.as_slice().iter().map(|candidate| candidate.sender).collect();
+        let is_postponed = context.now_us < context.shared.peer_backlog_end_us
+            && !self.has_started()
+            && self.postponement_count < MAX_POSTPONEMENT_COUNT
+            && !((senders | find_earlier_peers(context)) & context.get_reachable_peers()).is_empty();
+        if is_postponed {
+            (self.takeover_slot, self.postponement_count) = (None, self.postponement_count + 1);
+            return self.poll_takeover(context, candidates, records);
+        }
+        true
     }
 
     /// Sends this executor's close to the peers that have asked for it. Returns false if there is none yet.
@@ -194,6 +213,12 @@ impl Termination {
             Step::Closing => {}
         }
     }
+}
+
+/// Returns the peers that take the intent over before this executor does.
+fn find_earlier_peers(context: &Context) -> ExecutorSet {
+    let own_order = context.header.get_tie_order(context.shared.cluster.get_own_index());
+    context.shared.cluster.peers.filter(|peer| context.header.get_tie_order(peer) < own_order)
 }
 
 /// Returns the last slot in which the bytes of a known request or vote can land.

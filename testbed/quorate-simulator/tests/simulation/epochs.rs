@@ -256,6 +256,22 @@ fn restart_just_before_or_after_the_end_of_a_stop_removes_no_member() {
 }
 
 #[test]
+fn join_that_another_join_overtakes_waits_for_replies_and_not_for_members() {
+    let mut world = start_world(create_settings());
+    let first_partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    let second_partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D]));
+    refuse_intent(&mut world, A, 0);
+    world.undo_fault(first_partition);
+    world.run_for(700 * MS);
+    world.undo_fault(second_partition);
+    world.run_for(8 * SECOND);
+    world.apply_fault(FaultKind::SlowDisk { delay_us: SECOND }.with_targets([A, B, C]));
+    let awaits_members = |world: &World| matches!(get_wait(world, E), Some(RecoveryWait::Members { .. }));
+    assert!(!world.wait_until(12 * SECOND, awaits_members));
+    assert!(world.find_tracker(E).unwrap().is_synced());
+}
+
+#[test]
 fn failure_of_one_of_three_members_adds_the_others_first() {
     let mut world = start_world(create_settings());
     remove_members(&mut world, &[D, E]);

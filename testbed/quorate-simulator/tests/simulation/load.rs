@@ -49,6 +49,23 @@ fn overload_lands_most_of_the_capacity_rejects_the_rest_and_ends_with_its_load()
     assert!(report.inter_region_bytes_per_intent < 1_000, "{report}");
 }
 
+/// A tenth of these triggers missed while every executor terminated every intent of the outage, at full speed.
+#[test]
+fn intents_of_an_outage_are_terminated_once_and_yield_to_new_triggers() {
+    let text = std::fs::read_to_string("../../workloads/outages.toml").unwrap();
+    let (load, _) = text.split_once("[[fault]]").unwrap();
+    for kind in ["pause", "ledger_partition"] {
+        let targets = "targets = ['us-east', 'eu-central', 'ap-northeast']";
+        let text = format!("{load}[[fault]]\nkind = '{kind}'\n{targets}\nat_s = 1\nduration_s = 3");
+        let workload = Workload { warmup_s: 1.0, duration_s: 12.0, ..Workload::parse(&text, Path::new(".")).unwrap() };
+        let report = run_workload(&workload, LoadSettings { scale: 0.03, ..SETTINGS });
+        let later = Figures::sum(report.seconds[5..].iter().flatten());
+        assert!(later.get_missed_count() * 100 < later.intent_count, "kind={kind}\n{report}");
+        assert!(report.inter_region_bytes_per_intent < 3_200, "kind={kind}\n{report}");
+        assert_eq!(report.violations, [], "kind={kind}");
+    }
+}
+
 #[test]
 fn flood_costs_no_high_priority_intent_and_ends_with_its_load() {
     let timeline = "high_priority_fraction = 0.05\n[[phase]]\nrate = 10000\n[[phase]]\nstart_s = 1\nrate = 300000\n\
