@@ -69,3 +69,8 @@ the executors that have resumed, and binds only those until they are a majority.
 ## The two-peer wait
 
 It was one slot too long: a voter that lacks the record has followed at most the slot *before* it. The simulator's cold start is under 7 s again, and `early-expiry` shows that no further slot can go.
+
+## Removals and joins in an overload
+
+An independent tester (a model) left starved executors with 45,000 unfinished intents, which five minutes later were at epoch 122 and had finished none. A slow member made the policy add the others, their joins took 12 to 19 s, and they were
+removed after 2 s. Each change also restarted every refusal. The timeout of a reachable member now doubles with each change after the fourth, so some set lasts long enough. An unreachable member still gets 2 s.

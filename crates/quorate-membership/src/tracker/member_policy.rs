@@ -11,6 +11,12 @@ use super::MembershipTracker;
 const REMOVAL_TIMEOUT_US: u64 = 2_000_000;
 /// The same for a member whose heartbeats show no fault.
 const HEALTHY_REMOVAL_TIMEOUT_US: u64 = 10_000_000;
+/// In an overload every member looks overdue, and each change restarts the joins and the refusals. So from this many changes on,
+/// each doubles the time that a reachable member gets.
+const FREE_CHANGE_COUNT: u32 = 4;
+const REMOVAL_BACKOFF: Backoff = Backoff::from_us(REMOVAL_TIMEOUT_US, 60_000_000);
+/// This long without a change resets their count.
+const STABLE_SET_US: u64 = 120_000_000;
 /// A report of a wait counts for this long.
 const WAIT_REPORT_LIFETIME_US: u64 = 750_000;
 /// An executor is added after this long without a fault that would remove it. Each removal doubles that, up to the maximum.
@@ -32,7 +38,8 @@ struct Observation {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct ExecutorHistory {
-    unresponsive_since_us: Option<u64>,
+    unreachable_since_us: Option<u64>,
+    unsynced_since_us: Option<u64>,
     /// When its probation began, and when it was last healthy.
     probation_times_us: Option<(u64, u64)>,
     member_since_us: Option<u64>,
@@ -44,6 +51,9 @@ struct ExecutorHistory {
 #[derive(Default)]
 pub(super) struct MemberPolicy {
     histories: [ExecutorHistory; MAX_EXECUTOR_COUNT],
+    /// The last observed set, and since when it holds.
+    members: Option<(ExecutorSet, u64)>,
+    change_count: u32,
 }
 
 fn update_start_time(since_us: &mut Option<u64>, now_us: u64, holds: bool) {
@@ -63,15 +73,25 @@ impl MemberPolicy {
     }
 
     fn update_histories(&mut self, now_us: u64, observation: &Observation) {
+        let (members, since_us) = self.members.get_or_insert((observation.members, now_us));
+        if *members != observation.members {
+            (*members, *since_us, self.change_count) = (observation.members, now_us, self.change_count + 1);
+        } else if now_us >= *since_us + STABLE_SET_US {
+            self.change_count = 0;
+        }
         for (index, history) in self.histories.iter_mut().enumerate() {
             let is_member = observation.members.contains(index);
             if let Some(since_us) = history.member_since_us.filter(|_| !is_member) {
                 history.removal_count =
                     if now_us >= since_us + STABLE_MEMBERSHIP_US { 1 } else { history.removal_count + 1 };
             }
-            let is_responsive = (observation.reachable & observation.synced).contains(index);
             update_start_time(&mut history.member_since_us, now_us, is_member);
-            update_start_time(&mut history.unresponsive_since_us, now_us, is_member && !is_responsive);
+            update_start_time(
+                &mut history.unreachable_since_us,
+                now_us,
+                is_member && !observation.reachable.contains(index),
+            );
+            update_start_time(&mut history.unsynced_since_us, now_us, is_member && !observation.synced.contains(index));
             history
                 .probation_times_us
                 .take_if(|&mut (_, healthy_us)| is_member || now_us >= healthy_us + REMOVAL_TIMEOUT_US);
@@ -86,10 +106,15 @@ impl MemberPolicy {
 
     fn is_overdue(&self, now_us: u64, index: ExecutorIndex, is_suspected: bool) -> bool {
         let history = &self.histories[index];
-        let timeout_us = if is_suspected { REMOVAL_TIMEOUT_US } else { HEALTHY_REMOVAL_TIMEOUT_US };
+        let slow_timeout_us = REMOVAL_BACKOFF.compute_delay_us(self.change_count.saturating_sub(FREE_CHANGE_COUNT));
+        let wait_timeout_us =
+            if is_suspected { slow_timeout_us } else { slow_timeout_us.max(HEALTHY_REMOVAL_TIMEOUT_US) };
+        let has_lasted =
+            |since_us: Option<u64>, timeout_us| since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
         history.wait_times_us.is_some_and(|(start_us, _)| {
-            now_us >= start_us + timeout_us
-                || history.unresponsive_since_us.is_some_and(|since_us| now_us >= since_us + REMOVAL_TIMEOUT_US)
+            has_lasted(Some(start_us), wait_timeout_us)
+                || has_lasted(history.unreachable_since_us, REMOVAL_TIMEOUT_US)
+                || has_lasted(history.unsynced_since_us, slow_timeout_us)
         })
     }
 
@@ -211,6 +236,22 @@ mod tests {
             wait_for_change(policy, now_us, observe(0b11111, 0b01111), 0b10000);
             assert_eq!(wait_for_change(policy, now_us, observe(0b01111, 0b11111), 0), (0b11111, expected_s));
         }
+    }
+
+    /// Executor 1 is slow, which adds 3 and 4. Those do not finish their joins, which removes them.
+    #[test]
+    fn changes_in_an_overload_grow_rarer_until_a_slow_join_can_end() {
+        let (policy, now_us) = (&mut MemberPolicy::default(), &mut 0);
+        let slow =
+            Observation { suspected: ExecutorSet(0b00010), healthy: ExecutorSet::EMPTY, ..observe(0b00111, 0b11111) };
+        let joining = Observation { synced: ExecutorSet(0b00111), ..observe(0b11111, 0b11111) };
+        for expected_s in [[2, 2], [2, 2], [2, 4], [8, 16], [32, 60]] {
+            *now_us += SECOND;
+            assert_eq!(wait_for_change(policy, now_us, slow, 0b00010), (0b11111, expected_s[0]));
+            assert_eq!(wait_for_change(policy, now_us, joining, 0b11000), (0b00111, expected_s[1]));
+        }
+        let change = wait_for_change(policy, now_us, observe(0b11111, 0b01111), 0b10000);
+        assert_eq!(change, (0b01111, 2), "an unreachable member gets no more time");
     }
 
     #[test]

@@ -164,20 +164,28 @@ async fn future_trigger_time_or_excessive_window_is_rejected_without_a_backup() 
 #[tokio::test]
 async fn no_expired_trigger_lands_while_two_of_three_clocks_are_10_s_behind() {
     let cluster = TestCluster::start_with(|options| options.load_shim = true).await;
-    cluster.apply_fault(FaultKind::Kill, "eu-central");
+    let outage = cluster.apply_fault(FaultKind::Kill, "eu-central");
     cluster.apply_fault(FaultKind::ClockSkew { offset_ms: -10_000.0 }, "us-east");
     // A start forgets the earlier clocks, by which a backward step would be undone.
     for (name, executors) in [("us-east", &[0, 1][..]), ("ap-northeast", &[REMOTE_INDEX])] {
         cluster.cluster.undo_fault(cluster.apply_fault(FaultKind::Kill, name)).unwrap();
         join_all(executors.iter().map(|&executor| cluster.wait_until_active(executor))).await;
     }
-    for executor in [0, REMOTE_INDEX] {
-        let intent_id = format!("expired/{executor}");
-        // The wrong clocks take it for a trigger of this moment.
+    // The wrong clocks take each for a trigger of this moment.
+    let create_expired_intent = |executor: usize| {
         let triggered_at_ms = Some(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 10_000);
-        let answer =
-            retry_intent(&cluster, executor, &Intent { triggered_at_ms, ..create_intent(&intent_id, executor) }).await;
-        assert_eq!(cluster.list_sent_signatures(&intent_id), [""; 0], "{answer}");
+        Intent { triggered_at_ms, ..create_intent(&format!("expired/{executor}"), executor) }
+    };
+    // One clock that is ahead would look the same, so no executor has a cluster time.
+    for executor in [0, REMOTE_INDEX] {
+        let (status, answer) = cluster.post_intent(executor, &create_expired_intent(executor), 2_000).await;
+        assert_eq!((status, &answer["error"]["code"]), (503, &"recovering".into()), "{answer}");
+    }
+    cluster.cluster.undo_fault(outage).unwrap();
+    for executor in [0, REMOTE_INDEX] {
+        wait_until(async || cluster.get_text(executor, "/readyz").await.0 == 200).await;
+        let answer = retry_intent(&cluster, executor, &create_expired_intent(executor)).await;
+        assert_eq!(cluster.list_sent_signatures(&format!("expired/{executor}")), [""; 0], "{answer}");
         assert_eq!(answer["status"], "refused", "{answer}");
     }
 }
