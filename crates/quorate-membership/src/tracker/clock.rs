@@ -191,7 +191,7 @@ fn compute_difference_us(left_us: u64, right_us: u64) -> i64 {
 }
 
 /// Returns the median of the earliest offsets in `bounds_us`, and the lowest offset that a quorum's latest ones do not exceed.
-/// Most clocks must agree on an offset between those, and a quorum must not be ahead of it. `previous_us` breaks a tie.
+/// Most clocks must agree on an offset between the medians, and a quorum must not be ahead of it. `previous_us` breaks a tie.
 ///
 /// Clocks agree if one offset is near the bounds of each. Equal clocks behind links of different delays have different bounds.
 fn find_cluster_bounds_us(
@@ -209,12 +209,14 @@ fn find_cluster_bounds_us(
     }
     let median_index = bounds_us.len() / 2;
     let earliest_us = bounds_us.select_nth_unstable_by_key(median_index, |bounds| bounds.0).1.0.min(latest_us);
+    let median_high_us = bounds_us.select_nth_unstable_by_key(median_index, |bounds| bounds.1).1.1;
     let has_majority = |offset_us: i64| {
         2 * bounds_us.iter().filter(|&&bounds| are_near(bounds, (offset_us, offset_us))).count() > bounds_us.len()
     };
-    let min_offset_us = earliest_us.max(quorum_low_us.saturating_sub_unsigned(CLOCK_TOLERANCE_US));
     let candidates_us = bounds_us.iter().map(|bounds| bounds.1.saturating_add_unsigned(CLOCK_TOLERANCE_US));
-    let is_agreed = candidates_us.map(|offset_us| offset_us.clamp(min_offset_us, latest_us)).any(has_majority);
+    let is_agreed = candidates_us.map(|offset_us| offset_us.clamp(earliest_us, median_high_us)).any(|offset_us| {
+        has_majority(offset_us) && quorum_low_us <= offset_us.saturating_add_unsigned(CLOCK_TOLERANCE_US)
+    });
     is_agreed.then_some((earliest_us, latest_us))
 }
 

@@ -250,6 +250,7 @@ mod tests {
             assert_eq!(wait_for_change(policy, now_us, slow, 0b00010), (0b11111, expected_s[0]));
             assert_eq!(wait_for_change(policy, now_us, joining, 0b11000), (0b00111, expected_s[1]));
         }
+        policy.update_histories(*now_us, &slow);
         let change = wait_for_change(policy, now_us, observe(0b11111, 0b01111), 0b10000);
         assert_eq!(change, (0b01111, 2), "an unreachable member gets no more time");
     }
