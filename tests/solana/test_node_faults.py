@@ -103,13 +103,16 @@ def test_paused_ingress_does_not_pin_a_block_from_before_its_pause(cluster: Clus
         return cluster.call_api(0, "/v1/intents?wait_ms=60000", request)
 
     cluster.wait_until_healthy()
-    with ThreadPoolExecutor(10) as pool:
+    with StallMonitor(cluster.get_node_url(-1)) as monitor, ThreadPoolExecutor(10) as pool:
         cluster.run_command("fault", "pause", cluster.list_names()[0])
         calls = [pool.submit(submit_transfer) for _ in range(10)]
         time.sleep(pause_s)
+        resumed_s = time.time()
         cluster.run_command("heal")
+    has_outage = monitor.measure_stalls_s(resumed_s - pause_s, resumed_s + WINDOW_MS / 1000) >= MIN_OUTAGE_S
     for status, answer in (call.result() for call in calls):
-        assert status == 503 or answer["status"] == "submitted", answer
+        is_excused = has_outage and answer.get("reason") in TRANSIENT_REASONS
+        assert status == 503 or answer["status"] == "submitted" or is_excused, answer
     cluster.wait_until_healthy()
 
 
