@@ -55,6 +55,7 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Overload that sustains itself](overload.md)
 - [Admission by priority, and the first moments of a flood](admission.md)
 - [The gateway's threads and the cost of a request](gateway.md)
+- [Batches from the Rust SDK through the gateway](gateway-batches.md)
 - [Traffic between regions: an acknowledged address dictionary, and one check per intent](inter-region-traffic.md)
 
 ## Storage
