@@ -4,13 +4,16 @@
 
 use std::collections::VecDeque;
 
-/// After this many pongs in a row without a probe, the port counts as blocked.
+/// After this many pongs in a row without a probe, backups go on the stream.
 const MAX_LOST_PROBE_COUNT: u32 = 3;
+/// On a short path those pongs can all overtake one delayed probe. The port counts as blocked only if a further pong,
+/// this much later, also has none.
+const CONFIRMATION_DELAY_US: u64 = 500_000;
 
 pub(super) struct DatagramPath {
     /// Tags of the backups to send.
     pub outbox: VecDeque<u64>,
-    /// A probe has arrived, and the port has not been blocked since. Otherwise backups go on the stream.
+    /// A probe has arrived, and too few have been lost since. Otherwise backups go on the stream.
     pub is_open: bool,
     is_probe_queued: bool,
     last_sequence: u64,
@@ -32,7 +35,7 @@ impl DatagramPath {
     }
 
     pub fn is_blocked(&self) -> bool {
-        self.lost_probe_count >= MAX_LOST_PROBE_COUNT
+        self.lost_probe_count > MAX_LOST_PROBE_COUNT
     }
 
     pub fn queue_probe(&mut self) {
@@ -49,15 +52,16 @@ impl DatagramPath {
         is_needed.then_some(self.last_sequence)
     }
 
-    /// Returns whether to probe again at once.
-    pub fn record_probe_result(&mut self, received_sequence: u64) -> bool {
+    /// Returns the delay of the next probe, unless that is the next regular ping's.
+    pub fn record_probe_result(&mut self, received_sequence: u64) -> Option<u64> {
         if received_sequence >= self.awaited_sequence {
             self.is_open = true;
             self.lost_probe_count = 0;
-            return false;
+            return None;
         }
         self.lost_probe_count += 1;
-        self.is_open &= !self.is_blocked();
-        !self.is_blocked()
+        let is_uncertain = self.lost_probe_count < MAX_LOST_PROBE_COUNT;
+        self.is_open &= is_uncertain;
+        (!self.is_blocked()).then_some(if is_uncertain { 0 } else { CONFIRMATION_DELAY_US })
     }
 }

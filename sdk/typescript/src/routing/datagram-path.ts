@@ -8,8 +8,10 @@ import { Outbox } from "./outbox.js";
 
 /** The limit of the encoded batch in one datagram. A larger backup goes on the stream. */
 export const MAX_DATAGRAM_BATCH_BYTES = 1_344;
-/** After this many pongs in a row without a probe, the port counts as blocked. */
+/** After this many pongs in a row without a probe, backups go on the stream. */
 const MAX_LOST_PROBE_COUNT = 3;
+/** Those pongs can all overtake one delayed probe, so the port counts as blocked only after one more, this much later. */
+const CONFIRMATION_DELAY_MS = 500;
 
 export interface Datagram {
   readonly sequence: number;
@@ -27,7 +29,7 @@ export class DatagramPath {
   #lostProbeCount = 0;
 
   get isBlocked(): boolean {
-    return this.#lostProbeCount >= MAX_LOST_PROBE_COUNT;
+    return this.#lostProbeCount > MAX_LOST_PROBE_COUNT;
   }
 
   canCarry(call: Call): boolean {
@@ -48,11 +50,13 @@ export class DatagramPath {
     return { sequence: ++this.#lastSequence, backups };
   }
 
-  /** Returns whether to probe again at once. */
-  recordProbeResult(receivedSequence: number): boolean {
+  /** Returns the delay of the next probe in ms, unless that is the next regular ping's. */
+  recordProbeResult(receivedSequence: number): number | undefined {
     const hasArrived = receivedSequence >= this.#awaitedSequence;
     this.#lostProbeCount = hasArrived ? 0 : this.#lostProbeCount + 1;
-    this.isOpen = hasArrived || (this.isOpen && !this.isBlocked);
-    return !hasArrived && !this.isBlocked;
+    const isUncertain = this.#lostProbeCount < MAX_LOST_PROBE_COUNT;
+    this.isOpen = hasArrived || (this.isOpen && isUncertain);
+    if (hasArrived || this.isBlocked) return undefined;
+    return isUncertain ? 0 : CONFIRMATION_DELAY_MS;
   }
 }

@@ -149,8 +149,8 @@ export class Link {
     this.#pingSentAt = undefined;
     this.#roundTripsMs = [...this.#roundTripsMs, now - sentAt].slice(-ROUND_TRIP_SAMPLE_COUNT);
     this.roundTripMs = Math.min(...this.#roundTripsMs);
-    const needsProbe = this.datagrams?.recordProbeResult(datagramSequence) === true;
-    this.#pingDueAt = needsProbe || this.#roundTripsMs.length < ROUND_TRIP_SAMPLE_COUNT ? now : now + intervalMs;
+    const probeDelayMs = this.datagrams?.recordProbeResult(datagramSequence);
+    this.#pingDueAt = now + (probeDelayMs ?? (this.#roundTripsMs.length < ROUND_TRIP_SAMPLE_COUNT ? 0 : intervalMs));
     return sentAt;
   }
 

@@ -7,8 +7,10 @@ from collections import deque
 
 from .call import Call
 
-# After this many pongs in a row without a probe, the port counts as blocked.
+# After this many pongs in a row without a probe, backups go on the stream.
 MAX_LOST_PROBE_COUNT = 3
+# Those pongs can all overtake one delayed probe, so the port counts as blocked only after one more, this much later.
+CONFIRMATION_DELAY_MS = 500
 
 
 class DatagramPath:
@@ -23,7 +25,7 @@ class DatagramPath:
         self._lost_probe_count = 0
 
     def is_blocked(self) -> bool:
-        return self._lost_probe_count >= MAX_LOST_PROBE_COUNT
+        return self._lost_probe_count > MAX_LOST_PROBE_COUNT
 
     def queue_probe(self) -> None:
         self._is_probe_queued = True
@@ -38,11 +40,13 @@ class DatagramPath:
         self._last_sequence += 1
         return self._last_sequence
 
-    def record_probe_result(self, received_sequence: int) -> bool:
-        """Returns whether to probe again at once."""
+    def record_probe_result(self, received_sequence: int) -> float | None:
+        """Returns the delay of the next probe in ms, unless that is the next regular ping's."""
         if received_sequence >= self._awaited_sequence:
             self.is_open, self._lost_probe_count = True, 0
-            return False
+            return None
         self._lost_probe_count += 1
-        self.is_open &= not self.is_blocked()
-        return not self.is_blocked()
+        if self._lost_probe_count < MAX_LOST_PROBE_COUNT:
+            return 0
+        self.is_open = False
+        return None if self.is_blocked() else CONFIRMATION_DELAY_MS

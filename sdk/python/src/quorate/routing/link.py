@@ -120,6 +120,7 @@ class Link:
         """The first pings of a stream follow each other at once, as do those after a lost probe."""
         self._round_trips_ms.append(now - self.ping_sent_at)
         self.round_trip_ms = min(self._round_trips_ms)
-        needs_probe = self.datagrams is not None and self.datagrams.record_probe_result(datagram_sequence)
-        needs_ping = needs_probe or len(self._round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT
-        self._ping_due_at = now if needs_ping else now + interval_ms
+        delay_ms = self.datagrams.record_probe_result(datagram_sequence) if self.datagrams is not None else None
+        if delay_ms is None:
+            delay_ms = 0 if len(self._round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT else interval_ms
+        self._ping_due_at = now + delay_ms
