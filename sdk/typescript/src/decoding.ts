@@ -35,6 +35,7 @@ export interface DecodedBatch {
   hello?: Hello;
   timeMs?: number;
   datagramSequence?: number;
+  batchingIntervalUs?: number;
 }
 
 /** Decodes the batches of one stream. */
@@ -52,6 +53,7 @@ export class BatchDecoder {
       hello: undefined,
       timeMs: undefined,
       datagramSequence: undefined,
+      batchingIntervalUs: undefined,
     };
     while (reader.pos < reader.len) {
       const key = reader.uint32();
@@ -64,6 +66,7 @@ export class BatchDecoder {
       } else if (key === BATCH.state) batch.state = fromBinary(ServerStateSchema, reader.bytes());
       else if (key === BATCH.timeMs) batch.timeMs = readNumber(reader);
       else if (key === BATCH.datagramSequence) batch.datagramSequence = readNumber(reader);
+      else if (key === BATCH.batchingIntervalUs) batch.batchingIntervalUs = reader.uint32();
       else if (key === BATCH.hello) {
         batch.hello = fromBinary(HelloSchema, reader.bytes());
         this.#executorNames = batch.hello.executorNames;

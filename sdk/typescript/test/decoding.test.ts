@@ -39,6 +39,7 @@ test("every field of a batch is decoded", () => {
     hello: { executorNames: ["a", "b", "c"] },
     timeMs: 1_800_000_000_000n,
     datagramSequence: 8n,
+    batchingIntervalUs: 900,
   };
   assert.deepEqual(
     [ReplyBatchSchema.fields.length, SubmittedSchema.fields.length],
@@ -73,6 +74,7 @@ test("every field of a batch is decoded", () => {
     hello: batch.hello,
     timeMs: 1_800_000_000_000,
     datagramSequence: 8,
+    batchingIntervalUs: 900,
   });
 });
 
