@@ -98,6 +98,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
         reread_sample_size: usize::MAX,
         reread_timeout: Duration::from_secs(arguments.reread_s),
         resend_timeout: RESEND_TIMEOUT,
+        answer_timeout: Duration::MAX,
     };
     let (run_id, market_seed) = (arguments.start_at.into(), arguments.market_seed);
     let header = Header { run_id, origin_us, market_seed, workload, region_name: Some(region_name) };

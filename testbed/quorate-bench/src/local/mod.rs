@@ -74,6 +74,10 @@ pub struct BenchOptions {
     /// The most time to spend on reading final answers again [default: a tenth of the duration, at least 2]
     #[arg(long, value_name = "SECONDS")]
     pub reread_s: Option<u64>,
+    /// The most time to wait for the cluster and for final answers after the load. Intents without one are still
+    /// checked, and count as pending [default: no limit]
+    #[arg(long, value_name = "SECONDS")]
+    pub drain_s: Option<u64>,
 }
 
 /// What the threads of a run share.
@@ -268,7 +272,8 @@ fn drain_run(session: &Session, run: &Run, options: &BenchOptions) -> anyhow::Re
     let workload = session.workload;
     let intent_count = workload.load.preloaded_intent_count as f64 + workload.get_peak_rate() * workload.duration_s;
     let timeout = READY_TIMEOUT + Duration::from_secs_f64(intent_count / MIN_REFILL_RATE);
-    if let Err(error) = wait_until_ready(session.cluster, timeout, session.is_cancelled) {
+    let (started_at, drain_timeout) = (Instant::now(), options.drain_s.map_or(Duration::MAX, Duration::from_secs));
+    if let Err(error) = wait_until_ready(session.cluster, timeout.min(drain_timeout), session.is_cancelled) {
         // The history is still worth checking; the report shows the restart and any pending intents.
         session.print_progress(format_args!("the cluster has not recovered: {error:#}"));
     }
@@ -278,6 +283,7 @@ fn drain_run(session: &Session, run: &Run, options: &BenchOptions) -> anyhow::Re
         reread_sample_size: 0,
         reread_timeout: Duration::from_secs_f64(reread_s),
         resend_timeout: RESEND_TIMEOUT,
+        answer_timeout: drain_timeout.saturating_sub(started_at.elapsed()),
     };
     run.drain_answers(&plan, session.is_cancelled)
 }

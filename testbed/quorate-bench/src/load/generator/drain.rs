@@ -73,6 +73,8 @@ pub struct DrainPlan {
     pub reread_timeout: Duration,
     /// Resends stop when this long passes without a new final answer.
     pub resend_timeout: Duration,
+    /// The most time to spend on the waiting calls and the resends. An intent without an answer by then stays pending.
+    pub answer_timeout: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -164,12 +166,17 @@ fn plan_work(history: HistoryReader, plan: &DrainPlan) -> anyhow::Result<DrainWo
 impl Run {
     /// Call it after all faults are undone.
     pub fn drain_answers(&self, plan: &DrainPlan, is_cancelled: &AtomicBool) -> anyhow::Result<()> {
-        self.wait_for_calls(CALL_TIMEOUT + Duration::from_secs(1), is_cancelled);
+        let started_at = Instant::now();
+        self.wait_for_calls(plan.answer_timeout.min(CALL_TIMEOUT + Duration::from_secs(1)), is_cancelled);
         self.generator.bots.iter().flatten().for_each(|bot| bot.calls.abandon_calls());
         self.get_history().flush();
         let work = plan_work(HistoryReader::open(&self.history_path)?, plan)?;
         self.generator.threads[0].runtime.block_on(async {
-            self.resend_requests(work.resends, plan.resend_timeout, is_cancelled).await;
+            let remaining = plan.answer_timeout.saturating_sub(started_at.elapsed());
+            if !remaining.is_zero() {
+                let resends = self.resend_requests(work.resends, plan.resend_timeout, is_cancelled);
+                _ = tokio::time::timeout(remaining, resends).await;
+            }
             self.reread_answers(work.rereads, plan.reread_timeout, is_cancelled).await;
         });
         Ok(())
@@ -262,6 +269,7 @@ mod tests {
             reread_sample_size: 0,
             reread_timeout: timeout,
             resend_timeout: timeout,
+            answer_timeout: timeout,
         };
 
         let mut work = plan_work(HistoryReader::open(&path).unwrap(), &plan).unwrap();
