@@ -28,6 +28,8 @@ The cost of the first choice: the only executor of a region votes a round trip l
 The first version could break the default pins on a chain. An idle cluster's last landing is in the gap, so the store's highest slot is too low. The gap's end now bounds it.
 I found that while I read seeds that had failed for another reason.
 
+Seed 8900106 then stopped a cluster for good. The only disk whose checkpoint had reached the gap's end was rolled back, and the other members needed the executor with the gap as a source. The copies from every peer now fill such a gap.
+
 ## Not covered
 
-No mutation shows that a reply needs its retention watermark, because heartbeats nearly always bring it first. A supplier that is slow but alive keeps the gap's copy.
+The model lacks that last rule, which rests on the arguments for a start with every peer and for skipped blocks. No mutation shows that a reply needs its retention watermark, because heartbeats nearly always bring it first. A supplier that is slow but alive keeps the gap's copy.

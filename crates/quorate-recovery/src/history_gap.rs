@@ -8,7 +8,7 @@ use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, OutcomeFilter, Slot};
 use quorate_wire::{Clock, Selection, Store, StorePosition};
 
 use crate::transfer::Transfer;
@@ -70,24 +70,33 @@ pub async fn run_gap_copy<S: CatchUpStream>(
     }
     let Some(end) = state.gap.get_end() else { return false };
     let get_start_slot = || state.history.lock().get_complete_block().max(host.get_checkpoint()).slot;
-    while get_start_slot() < end.slot {
-        for peer in Vec::from_iter(cluster.iter_nearest_peers(cluster.peers - host.get_view().inactive)) {
+    // The only disk whose checkpoint had reached the end may be lost. All disks together then have every close, as in a start
+    // with every peer, and a quorum that has followed the gap's blocks has every landing.
+    let (mut sources, mut followers) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
+    let is_complete = |sources: ExecutorSet, followers: ExecutorSet| {
+        get_start_slot() >= end.slot || sources == cluster.peers && followers.len() >= cluster.get_quorum_size()
+    };
+    while !is_complete(sources, followers) {
+        let inactive = host.get_view().inactive;
+        for peer in Vec::from_iter(cluster.iter_nearest_peers(cluster.peers - inactive).chain(inactive.iter())) {
             let filter = OutcomeFilter::from_slots(get_start_slot()..=end.slot - 1);
-            if !filter.slots.is_empty() && state.history.lock().try_assign_supplier(driver.get_monotonic_us(), peer, 0)
+            if filter.slots.is_empty() || !state.history.lock().try_assign_supplier(driver.get_monotonic_us(), peer, 0)
             {
-                let selection = Selection::State {
-                    filter,
-                    verified_slot: 0,
-                    position: StorePosition::default(),
-                    is_supplier: true,
-                };
-                let transfer = Transfer::new(host, peer, selection);
-                // The progress shows what a failed copy has brought.
-                _ = async { transfer.run(&mut connect(peer).await?, host.create_request().await).await }.await;
-                state.history.lock().release_supplier(peer);
+                continue;
+            }
+            let position = StorePosition::default();
+            let transfer =
+                Transfer::new(host, peer, Selection::State { filter, verified_slot: 0, position, is_supplier: true });
+            let result = async { transfer.run(&mut connect(peer).await?, host.create_request().await).await }.await;
+            state.history.lock().release_supplier(peer);
+            if let Ok(status) = result.map(|result| result.reply.status) {
+                sources.insert(peer);
+                if status.phase.has_data() && status.followed.slot + 1 >= end.slot {
+                    followers.insert(peer);
+                }
             }
         }
-        if get_start_slot() < end.slot {
+        if !is_complete(sources, followers) {
             driver.sleep(RETRY_INTERVAL_US).await;
         }
     }

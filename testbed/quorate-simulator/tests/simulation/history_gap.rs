@@ -150,3 +150,27 @@ fn two_empty_disks_vote_with_one_peer_and_take_part_in_refusals() {
     assert_eq!(world.find_executors_with_gap(), to_set(&[A, B]));
     fill_gaps(&mut world);
 }
+
+/// A, B and C are the members. C cannot start without A as a source, and its checkpoint is before the gap's end.
+#[test]
+fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {
+    let mut world =
+        start_long_history(Settings { checkpoint_interval_us: 20 * SECOND, ..Settings::from_built_in(1, "global") });
+    let get_checkpoint_slot = |world: &World, index| world.find_node_state(index).unwrap().checkpoint.slot;
+    kill_executors(&mut world, &[D, E]);
+    decide_late_ids(&mut world);
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, C) > 0));
+    world.run_for(2 * SECOND);
+    restart_executor(&mut world, B, FaultKind::Kill);
+    world.run_for(19 * SECOND);
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, B) > get_checkpoint_slot(world, C)));
+    restart_executor(&mut world, A, FaultKind::Wipe);
+    await_activation(&mut world, A);
+    assert!(get_checkpoint_slot(&world, B) > get_checkpoint_slot(&world, C));
+    assert_eq!(world.find_executors_with_gap(), to_set(&[A]));
+    restart_executor(&mut world, B, FaultKind::Wipe);
+    restart_executor(&mut world, C, FaultKind::Kill);
+    world.undo_all_faults();
+    assert!(world.wait_until(120 * SECOND, World::is_ready));
+    fill_gaps(&mut world);
+}
