@@ -37,7 +37,8 @@ per intent instead of 6.5, of an executor's 35. That is 10%, but over twice the 
 | One allocation and one reservation per batch, and settlements that merge as they arrive | `quorate-replay --has-caps` with batches of 17: 11% above the run without caps, which is 1.8 to 2.5 us on a loaded machine |
 | One claim number per batch, and ranges as runs | A member's claim takes 31 bytes with two caps, and its vote none. Under overload the simulator has 177 more bytes between regions per intent than without caps, against 371. |
 
-The rest of the profile is flat: no function above 0.6% of the total.
+The replay shows no gain from the second step: it has 12%, now with batches of 11. Its profile is flat, with no function of the caps above 0.7% of the total. It does not reach the
+sums, whose reads are therefore not in these figures.
 
 ## What did not help
 
