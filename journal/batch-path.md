@@ -61,8 +61,9 @@ Neither more huge pages nor a longer hold gained more than the runs differ, so b
 **The targets are missed: 35 us per intent against 24, and about 150,000/s against 200,000.** A build takes 24 us instead of its 16 alone, probably because two vCPUs share a core. New York
 builds 85% of the intents, so its builds alone take 20 us. Three builds per intent are 14 of the 32 vCPUs at 200,000/s.
 
-Four later changes were not timed. Under a backlog the builder takes further batches to fill the signer's lanes, which by count saves 0.5 us per build with AVX-512. A complete outcome is not merged again.
-The rejections of a pass are sent together, because the shards took 220% of a CPU for 65,000 builds/s in the flood of `priority.toml`. And a late vote does not split a finished batch.
+Five later changes were not timed. Under a backlog the builder takes further batches to fill the signer's lanes, which by count saves 0.5 us per build with AVX-512. A complete outcome is not merged again.
+The rejections of a pass are sent together, because the shards took 220% of a CPU for 65,000 builds/s in the flood of `priority.toml`. A late vote does not split a finished batch.
+And builds no longer wait up to 2.5 ms for further ones, because that added to the ingress's hold, and is the suspected cause of the p99 of `peak.toml`.
 
 ## Wrong guesses
 

@@ -2,14 +2,13 @@
 //!
 //! An executor outside the quorum nearest to an intent's ingress queues the build as a backup, behind the needed ones.
 //! Under a backlog it *defers* its backups: it builds one only if the report of the landing is overdue. If the backlog
-//! lasts or recurs, it also *batches*: it waits to fill the signer's lanes and its packets.
+//! lasts or recurs, it also *batches*: it waits to fill its clients' batches and its packets.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use quorate_types::Priority;
 
-use crate::MAX_BUILD_BATCH_COUNT;
 use crate::intent_index::IntentIndex;
 
 /// A backlog is a queue of this age and this length. A shorter one is old only because its thread has stalled.
@@ -19,9 +18,6 @@ const MIN_BACKLOG_LENGTH: usize = 32;
 const DEFERRAL_HOLD_US: u64 = 500_000;
 /// Batching adds milliseconds, so it needs a backlog this long after the first. A stall of the thread causes only one.
 const MIN_BATCHING_BACKLOG_US: u64 = 100_000;
-/// During batching, a build waits for a full batch for a hundredth of its slack, and never as long as in a backlog.
-const MAX_BATCH_DELAY_US: u64 = MIN_BACKLOG_DELAY_US / 2;
-const SLACK_PER_BATCH_DELAY: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum BuildRole {
@@ -78,18 +74,6 @@ impl BuildQueue {
         heaps.filter_map(Heap::peek).map(|build| build.0.queued_us).min()
     }
 
-    /// Returns the time from which the queued builds justify a batch of their own.
-    pub fn find_batch_time_us(&self) -> Option<u64> {
-        if self.get_length() >= MAX_BUILD_BATCH_COUNT {
-            return Some(0);
-        }
-        let compute_start_us = |&Reverse(QueuedBuild { due_us, queued_us, .. })| {
-            let delay_us = (due_us.saturating_sub(queued_us) / SLACK_PER_BATCH_DELAY).min(MAX_BATCH_DELAY_US);
-            if queued_us < self.get_batching_end_us() { queued_us + delay_us } else { 0 }
-        };
-        self.heaps.iter().flatten().flatten().map(compute_start_us).min()
-    }
-
     /// Starts to defer if this queue has a backlog, and continues while the fastest quorum has one.
     pub fn update_deferral(&mut self, now_us: u64, quorum_excess_us: u64) {
         let is_old = |queued_us| now_us >= queued_us + MIN_BACKLOG_DELAY_US;
@@ -129,11 +113,9 @@ impl BuildQueue {
         if self.get_length() >= MIN_BACKLOG_LENGTH { self.get_delay_us(now_us) } else { 0 }
     }
 
-    /// Returns how long the next needed build has waited, unless it waits only for a full batch.
+    /// Returns how long the next needed build has waited.
     pub fn get_delay_us(&self, now_us: u64) -> u64 {
-        let is_due = || self.find_batch_time_us().is_some_and(|time_us| time_us <= now_us);
         self.find_queued_us(&[BuildRole::Claiming, BuildRole::Needed])
-            .filter(|_| is_due())
             .map_or(0, |queued_us| now_us.saturating_sub(queued_us))
     }
 }
@@ -160,31 +142,16 @@ mod tests {
         assert_eq!(Vec::from_iter(indexes), [0, 1, 2, 3]);
     }
 
-    /// Returns a queue that had a backlog `ages_us` ago, with `build_count` new builds of `slack_us` each.
-    fn create_queue(ages_us: &[u64], build_count: usize, slack_us: u64) -> BuildQueue {
-        let mut queue = BuildQueue::default();
-        ages_us.iter().for_each(|age_us| _ = queue.extend_deferral(NOW_US - age_us + DEFERRAL_HOLD_US));
-        (0..build_count)
-            .for_each(|index| queue.push(BuildRole::Needed, Priority::Normal, create_build(index, slack_us)));
-        queue
-    }
-
     #[test]
-    fn build_waits_for_a_batch_only_after_a_recurring_backlog() {
+    fn batching_follows_only_a_recurring_backlog() {
+        let is_batching = |ages_us: &[u64]| {
+            let mut queue = BuildQueue::default();
+            ages_us.iter().for_each(|age_us| _ = queue.extend_deferral(NOW_US - age_us + DEFERRAL_HOLD_US));
+            NOW_US < queue.get_batching_end_us()
+        };
         for ages_us in [&[][..], &[0], &[20_000, 0], &[600_000, 0], &[900_000, 500_000]] {
-            assert_eq!(create_queue(ages_us, 1, 200_000).find_batch_time_us(), Some(0), "ages_us={ages_us:?}");
+            assert!(!is_batching(ages_us), "ages_us={ages_us:?}");
         }
-        assert_eq!(create_queue(&[400_000, 0], 1, 200_000).find_batch_time_us(), Some(NOW_US + 2_000));
-    }
-
-    #[test]
-    fn wait_for_a_batch_is_bounded_and_is_no_backlog() {
-        let find_time_us =
-            |build_count, slack_us| create_queue(&[400_000, 0], build_count, slack_us).find_batch_time_us();
-        assert_eq!(find_time_us(0, 200_000), None);
-        assert_eq!(find_time_us(MAX_BUILD_BATCH_COUNT, 200_000), Some(0));
-        assert_eq!(find_time_us(1, 0), Some(NOW_US));
-        assert_eq!(find_time_us(1, 500_000), Some(NOW_US + MAX_BATCH_DELAY_US));
-        assert_eq!(create_queue(&[400_000, 0], 1, 200_000).get_delay_us(NOW_US + 1_999), 0);
+        assert!(is_batching(&[400_000, 0]));
     }
 }

@@ -110,16 +110,15 @@ impl<D: Driver> ShardWorker<D> {
 
     /// Returns the monotonic time at which [`ShardWorker::run_pass`] has work without new input.
     pub fn find_next_timeout_us(&self) -> Option<u64> {
-        let work_us = if self.deferred_inputs.is_empty() { self.shard.find_batch_time_us() } else { Some(0) };
+        let work_us = (!self.deferred_inputs.is_empty() || self.count_due_builds() > 0).then_some(0);
         let timeouts_us =
             [work_us, self.shard.find_next_timeout_us(), self.backups.find_timeout_us(), self.calls.find_timeout_us()];
         timeouts_us.into_iter().flatten().min()
     }
 
-    /// Returns the number of builds that wait for a worker, and not for a full batch.
+    /// Returns the number of builds that wait for a worker.
     pub fn count_due_builds(&self) -> usize {
-        let is_due = self.shard.find_batch_time_us().is_some_and(|time_us| time_us <= self.now_us);
-        if is_due { self.shard.get_build_queue_length() } else { 0 }
+        self.shard.get_build_queue_length()
     }
 
     /// Returns the slot through which the outcomes of all landings are in the store and appended to the log.
@@ -154,7 +153,7 @@ impl<D: Driver> ShardWorker<D> {
     }
 
     fn fill_build_batch(&mut self, batch: &mut BuildBatch<D::Waiter>, has_backlog: bool) {
-        let mut limit = if batch.is_empty() && self.count_due_builds() == 0 { 0 } else { batch.count_free_lanes() };
+        let mut limit = batch.count_free_lanes();
         loop {
             self.shard.take_builds(limit, |id, request| {
                 self.admission.record_build(request.flags.priority);

@@ -154,14 +154,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.get_backlog_us().max(self.shared.view.quorum_excess_us) >= MIN_BACKLOG_DELAY_US
     }
 
-    /// Returns the monotonic time until which a recurring backlog makes builds and packets wait for full batches.
+    /// Returns the monotonic time until which a recurring backlog makes requests and packets wait for full batches.
     pub fn get_batching_end_us(&self) -> u64 {
         self.shared.build_queue.get_batching_end_us()
-    }
-
-    /// Returns the monotonic time from which the queued builds justify a batch of their own.
-    pub fn find_batch_time_us(&self) -> Option<u64> {
-        self.shared.build_queue.find_batch_time_us()
     }
 
     /// Returns the number of intents that wait for [`Shard::take_builds`].
