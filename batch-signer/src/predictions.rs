@@ -164,7 +164,8 @@ mod tests {
         let (mut hasher, lanes) = (PredictingHasher::default(), create_lanes([1_150; LANE_COUNT]));
         let expected_inputs = list_inputs(&lanes);
         for index in 0..expected_inputs.len() {
-            let changes: [&dyn Fn(&mut Vec<Vec<u8>>); 6] = [
+            type Change<'a> = &'a dyn Fn(&mut Vec<Vec<u8>>);
+            let changes: [Change<'_>; 6] = [
                 &|inputs| inputs.swap(index, (index + 1) % 24),
                 &|inputs| inputs.insert(index, Vec::new()),
                 &|inputs| inputs[index][0] ^= 1,
