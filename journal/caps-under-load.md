@@ -28,7 +28,8 @@ One benchmark ran on 32 vCPUs without AVX-512, of which the host withheld 6 to 9
 No intent was refused as `period_limit_exceeded`. **On a starved host, caps still cost almost half of the landings.**
 
 On a quiet host, single runs of 6 s on 1c4a6344 offered 150,000/s. With caps 131,000 landed, and without them 0 to 11% missed in five runs. A shard of us-east took 10 us
-per intent instead of 6.5, of an executor's 35. That is 10%, but over twice the 1.5 us that the cascade's budget has for caps.
+per intent instead of 6.5, of an executor's 35. That is 10%, but over twice the 1.5 us that the cascade's budget has for caps. Another quiet run with caps missed none of
+100,000/s, and its sums took 0.31 us per intent.
 
 ## The cost per intent
 
