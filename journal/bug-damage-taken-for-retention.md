@@ -12,3 +12,4 @@ The audit's scenario `damage_outcomes`, run by a model, showed it on a cluster w
 
 In seed 8800362, a checkpoint passed a landing that the store lacked, without a retention. A repair round counted a peer that had sent a replica as one that lacks it, if the own record had become readable meanwhile. A
 start's copy can do that. If the record is then damaged again before the round ends, the round drops it. The cause was found by reading the trace and the code, and the seed had been renumbered by then. Such a hash now leaves the round.
+It has no test: two scripted sweeps over the delays of the copy passed without the fix too, and were deleted.

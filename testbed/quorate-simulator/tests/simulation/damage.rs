@@ -438,23 +438,3 @@ fn voter_that_inherits_a_damaged_landing_keeps_its_details() {
     assert!(world.wait_until(TIMEOUT_US, World::is_ready));
     assert!(world.wait_until(TIMEOUT_US, |world| find_detailed_stores(world) - to_set(&[A, B]) == to_set(&[C, D, E])));
 }
-
-/// A inherits the hash from B. At one of these delays, a copy brings the outcome between the start of a repair round and its
-/// first reply. That round then waits for E, while the record is damaged again.
-#[test]
-fn repair_round_drops_no_outcome_that_its_peers_have_sent() {
-    for (delay_ms, phase_ms) in (40..=140).step_by(20).flat_map(|delay_ms| [0, 25, 50, 75].map(|ms| (delay_ms, ms))) {
-        let mut world = start_world(Settings { has_slow_imports: false, ..create_settings() });
-        let outcome = refuse_intent(&mut world, A, 0);
-        world.run_for(2 * SECOND + phase_ms * MS);
-        world.apply_fault(FaultKind::Pause.with_targets([E]));
-        world.apply_fault(FaultKind::SlowDisk { delay_us: delay_ms * MS }.with_targets([C, D]));
-        world.damage_outcome(B, outcome.key);
-        restart_executor(&mut world, A, FaultKind::Wipe);
-        world.run_for(SECOND);
-        world.damage_outcome(A, outcome.key);
-        world.run_for(3 * SECOND);
-        let is_kept = world.list_outcomes(A) == [outcome] || world.count_damaged_outcomes() > 0;
-        assert!(is_kept, "delay_ms={delay_ms} phase_ms={phase_ms}");
-    }
-}
