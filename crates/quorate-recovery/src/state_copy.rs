@@ -5,7 +5,7 @@ use std::io;
 use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter, Slot};
 use quorate_wire::{CatchUpReply, CatchUpRequest, Clock, Selection, Store};
 
-use crate::history_gap::try_open_gap;
+use crate::gap_copy::try_open_gap;
 use crate::transfer::{Transfer, TransferCounts, TransferEnd, TransferResult};
 use crate::{CatchUpStream, Host};
 
