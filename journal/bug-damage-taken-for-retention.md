@@ -11,5 +11,5 @@ The audit's scenario `damage_outcomes`, run by a model, showed it on a cluster w
 ## A second cause
 
 In seed 8800362, a checkpoint passed a landing that the store lacked, without a retention. A repair round counted a peer that had sent a replica as one that lacks it, if the own record had become readable meanwhile. A
-start's copy can do that. If the record is then damaged again before the round ends, the round drops it. The cause was found by reading the trace and the code, and the seed had been renumbered by then. Such a hash now leaves the round.
+start's copy can do that. If the record is then damaged again before the round ends, the round drops it. Such a hash now leaves the round. On 5d389dce, the seed fails without that change and passes with it; later commits run another schedule for it.
 It has no test: two scripted sweeps over the delays of the copy passed without the fix too, and were deleted.
