@@ -10,12 +10,12 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Epochs on the ledger](epochs.md)
 - [One value per refusal](agreed-refusals.md)
 - [Caps as ranges of units](caps-as-ranges.md)
+- [The batch path](batch-path.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Open work](open-work.md)
 
 ## Voting
 
-- [The batch path](batch-path.md)
 - [Who sends the first copy](first-submitter.md)
 - [The collision policy and the order of submitters](collision-policy.md)
 - [What a vote logs: the token, the action and the charge](logged-votes.md)
@@ -26,6 +26,9 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Bounded work per intent](bounded-work.md)
 - [Refusals by a quorum, and a final stop](refusals-by-quorum.md)
 - [Wrong answers after the retention, a slewed clock or another ledger](wrong-answers.md)
+- [The edge of the retention](retention-edge.md)
+- [Caps across documents, lost disks and changes of the period](cap-changes.md)
+- [Cluster time without the ledger's timestamps](clocks-without-the-ledger.md)
 
 ## Recovery and operation
 
@@ -40,6 +43,8 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Tying a cluster to one ledger](ledger-identity.md)
 - [Rotating the default fee payer](fee-payer-rotation.md)
 - [One judgement of health](health-judgement.md)
+- [Voting before the history arrives](voting-before-the-history.md)
+- [The backlog after an outage](backlog-after-an-outage.md)
 
 ## Speed
 
@@ -53,10 +58,13 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Compiling messages without solana-message](message-compiler.md)
 - [The last 3 ms at the peak](peak-latency.md)
 - [Overload that sustains itself](overload.md)
-- [Admission by priority, and the first moments of a flood](admission.md)
 - [The gateway's threads and the cost of a request](gateway.md)
-- [Batches from the Rust SDK through the gateway](gateway-batches.md)
 - [Traffic between regions: an acknowledged address dictionary, and one check per intent](inter-region-traffic.md)
+- [Admission by priority, and the first moments of a flood](admission.md)
+- [Batches from the Rust SDK through the gateway](gateway-batches.md)
+- [Caps under load](caps-under-load.md)
+- [What the outcomes cost](outcome-costs.md)
+- [The testbed's cost in a cascade](testbed-cost.md)
 
 ## Storage
 
@@ -98,7 +106,6 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [The independent check](independent-check.md)
 - [The load generator](load-generator.md)
 - [The network emulator](network-emulator.md)
-- [The testbed's cost in a cascade](testbed-cost.md)
 - [What the ledger syncs, and what it writes behind](ledger-storage.md)
 - [Signature verification in the ledger](ledger-verification.md)
 - [Disk and clock faults](disk-faults.md)
