@@ -26,6 +26,21 @@ The power loss's 195 are in its second second, in which the start ends. The firs
 
 [An earlier attempt](bug-random-workload-misses.md#after-bandwidth-caps) tried the second change alone, and dropped it because it did not end the misses. It lacked the first.
 
+## On processes the target is missed
+
+Three runs of the first 38 s of `outages.toml` on 9ca1a269, with 32 vCPUs and no AVX-512. None had a violation, and the bots and the emulator were saturated in all.
+
+| Missed with a quorum, of 2,278,288 | Pending 2 s after the end | vCPUs that the host withheld |
+| --- | --- | --- |
+| 778,660 | 1,046,603 | 3.2 |
+| 487,911 | 836,678 | 0.3 |
+| 764,582 | 957,824 | 2.7 |
+
+0.4.0 missed 7,000 to 80,000 in earlier runs. I ran neither it nor the parent commit beside these, so the changes above have no measured gain on processes, and a loss is not ruled out.
+
+The executors were ready 2.3 to 3.0 s after the power returned, and second 10 had no miss. Misses began again at second 11 and grew. About as many intents were pending at the end as the three outages had
+offered, so their refusals hardly progress under load. Not traced. The suspects are the bots' resends of every pending id, each of which makes another executor an initiator, and refusals that run without batches.
+
 ## Limits
 
 The scale multiplies the costs but not the queue's rates, so a smaller scale throttles less. With even regions at a scale of 0.02, 7% still missed after the pause. The only quorum of three still misses while it finishes an outage's intents.

@@ -19,6 +19,18 @@ The start leaves a gap before a source's checkpoint. While that is open, every l
 
 The cost of the first choice: the only executor of a region votes a round trip later. It reports that as a disk's backlog, so peers suspect it and bots prefer others.
 
+## On processes
+
+Three runs of the first 16 s of `empty-disk.toml` on 9ca1a269, with 20 million outcomes instead of 100 million, on 32 vCPUs of which the host withheld 3 to 4. None had a violation, and the testbed was saturated in all.
+
+| The empty disk was ready after, s | Missed of 639,228 |
+| --- | --- |
+| 1.74 | 1 |
+| 2.46 | 76,389 |
+| 1.06 | 16,101 |
+
+Most misses were rejections while the quorum needed that executor or had lost another. The second run also missed before the wipe. I did not separate the host from the cost of the copy and the look-ups.
+
 ## The model
 
 `models/history.rs` has 18,808 states, and a counterexample for each of six rules. The least obvious is the disk: if the log counted the start as complete, three disks that were replaced in turn would be three synced sources without the history.
