@@ -44,5 +44,7 @@ Not built: announcing a block when the scanner gets it, which would hide most of
 **What it assumes.** The ingress's monotonic clock counts a pause, as the send lease does. After an uncounted one, the poll still covers the landing unless the node trails too.
 The outcome stream and exports are not answers, and have no delay.
 
+A report also covers the slots before the retention watermark. Seed 35000865 showed why: once the retention had dropped the last landing and the stores were reopened, every report was 0.
+
 **Tests.** The simulator's `FreshPins` compares every executor's minimum pin with the answers at each step of every seed without receipts. The mutations `undelayed-landing` and `lowest-pin-report` break the rule.
 `tests/solana/test_default_pins.py` has the two faults on a validator.

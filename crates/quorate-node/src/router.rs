@@ -319,8 +319,10 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     /// It precedes the heartbeats, which echo the peers' newest ones beside this executor's report.
     fn advance_pin_reports(&mut self, now_us: u64) {
         let (Some(reports), node) = (&mut self.pin_reports, &self.node) else { return };
-        let gap_slot = node.get_gap_end_slot().map_or(0, |end_slot| end_slot - 1);
-        let last_slot = node.is_ready().then(|| node.driver.get_store_status().last_slot.max(gap_slot));
+        // The store can lack the landings before this slot.
+        let complete_slot = node.get_gap_end_slot().unwrap_or(0).max(self.tracker.get_view().retention_watermark);
+        let get_last_slot = || node.driver.get_store_status().last_slot.max(complete_slot.saturating_sub(1));
+        let last_slot = node.is_ready().then(get_last_slot);
         node.reported_slots.store(Arc::new(reports.exchange_reports(now_us, last_slot, &mut self.tracker)));
         while let Some((waiter, reply)) = reports.pop_due_reply(now_us) {
             self.channel.send_reply(now_us, waiter, reply);
