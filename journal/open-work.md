@@ -2,85 +2,90 @@
 
 What is unfinished on the way to 0.5.0, worst first. [Known issues](../docs/known-issues.md) has the rows that users see.
 
-## Wrong answers that remain
-
-The 15 rows of 0.4.0 each have an acceptance test on real processes, except that row 11's expiry is tested only in the simulator. These are new or left over:
+## Regressions against 0.4.0
 
 | What | Evidence | Next step |
 | --- | --- | --- |
-| A first cap is exceeded while two executors lack its document | Up to 1,800 of 1,000, with a forked document | Require a grant once any vote of the certificate has a reservation. |
-| `recover --force` forgets a period's charges | 1,580 of 1,000 | Treat the period as spent, or wait for the next. |
-| `apply` dates a change of `period_s` by the operator's clock | From reading. A document that arrives a minute late gives 503 for the period. | Date it by a block, at the executors. |
-| `spent` is below the ledger's sum, which weakens the coverage check | Seeds 4001482 and 8200240 with a short retention; 401950 | Not diagnosed. |
-| An export lacks a slot-bound refusal at the retention's edge, with exit code 0 | Simulator, which excuses it. Seed 4002027 (`ExactExports`) was not examined. | Let a member that abstained store the refusal. |
-| A landing without a surviving certificate can get another bot's token | Seed 7102780 | See `tokens-and-signatures.md`. |
-| Three clocks, two of them under 2 s behind, send late; so does an uncounted pause | Expected failures | The design accepts the 2 s. |
-| Under a retention, a false theft alarm if every voter overlooks the landing or loses its disk | Simulator, which excuses it | |
-| A side without the ledger answers "unknown" after a clone took over | Documented | |
+| **Refusals do not drain under load** | `outages.toml` misses 21 to 34% with a live quorum; 0.4.0 missed 0.3 to 3.5%. Some overloads end the same way. | [Not traced on processes](backlog-after-an-outage.md). A loss from the pacing of terminations is not ruled out. |
+| Caps on a starved host | Of 100,000/s, 37,000 land with caps and 68,000 without, when the host withholds 6 to 9 vCPUs. | Measure the batches' size and the claims per intent there. |
+| A gap that cannot be filled | Seed 35000011: two more disks are lost while an executor has a gap, and the starts wait until it restarts. | `run_gap_copy` needs three followers with data. |
 
-**10,000 fresh seeds do not pass.** In three runs of 2,500 to 4,500 seeds on nearly this code, two or three failed each time, nearly all on the cap's sum; 8204497 is a further one.
-The authors saw the new mutations caught one by one, mostly in builds with a switch. `scripts/check-mutations` has not run whole, and `guessed-token` and `request-forgotten` are unconfirmed.
+## Wrong answers
 
-## Checks that were weakened
+None is known within the fault model. The 15 rows of 0.4.0 have acceptance tests on real processes, except that row 11's expiry is tested only in the simulator. Of the 14 report scripts, 11 pass.
+The three on held intents expect `pending` where the design gives `no_quorum`; `api/failover.rs` and the SDKs' routing scenarios replace them. These remain doubtful:
 
-Each needs a fix in the system, or a review by someone who did not write it.
+- **The fault model is narrower.** A replaced disk counts as lost until it has the history and the requests of its landings. Seed 2027013672 passes only through that; [the proof](retention-edge.md) shows that it equals a theft.
+- Seed 9300259 (an outcome stayed `Damaged` under a retention) failed once on an intermediate build, and was not reproduced.
+- Two fixes lack a test that fails without them: a repair that dropped a twice-damaged record (seed 8800362 of its build), and, apart from a unit test, the sum at slot 0.
+- A theft that is older than the retention can go unreported after a late start. Two forgotten refusals make all exports between them exit with 3.
+- The caps' rules for changes, lost disks and reported reservations have no model, and random seeds change no cap or period. The cluster document and the gap's copy from every peer have no model either.
 
-- The cap checker allows blocked units after a lost disk and a restarted quorum. Seeds 406 and 1387 pass only because of that.
-- The stop checker excuses a lost disk after any resume (seed 8201730). `DurableAnswers` accepts one acceptor past the retention.
-- Sweep seed 808647 passed in 0.4.0 and is now an expected failure: 2 of 979 miss on links of 165 kbit/s. The suspect is the larger heartbeat.
-- A burst must fill 6 of a cap of 9 instead of 8. The simulator's cold start may take 8 s, while the docs say 7.
-- An executor outside the in-sync set gets a refusal within 20 s instead of 2.
-- The Solana test of three executors that start from each other no longer runs under Tower, whose block times are 60 s ahead.
-- The position of an interrupted copy is no longer kept or tested, and the exact usage of a cap may take 20 s. Of 217 removed tests, an independent tester (a model) read about ten.
-- Three mutations were deleted because no check detected them: two of refusals, and the coverage check's off-by-one. None covers the check that a record was paid by the record payer.
+## Checks that are weaker than they were
 
-## Availability
+An independent tester (a model) has reviewed all but the paused ingress.
 
-- A removed executor does not return while it is suspected every few seconds, because any suspicion restarts its probation (`member_policy.rs`). `status` shows no problem. It has no test.
-- A quorum that starts together can block refused intents' units for the period.
-- On Solana, block times over 2 s ahead stop a cluster with two executors down. The 20 s of a two-peer start there is the design's figure, not a measurement.
+- On Solana, `test_swaps_land_while_nodes_misbehave` and the test of a paused ingress excuse a transient refusal beside a stall of 1 s that their own probe has measured. The product refuses an accepted pin that such a stall has aged.
+- The checker excuses a send whose system call began in time and then stalled, unless many did.
+- `TestCluster::submit` repeats after `no_quorum` without a count.
+- The cold start of 7 s is tested on links of 10 ms, and not on `global`.
 
-## Speed
+## The cascade
 
-[The cost](cost-of-the-new-rules.md) and [the profile](where-the-time-goes.md) have the runs. All are without AVX-512.
+[Where the time goes](where-the-time-goes.md) has the last runs against 0.4.0. All quiet figures are without AVX-512; **nothing was measured with it on a quiet machine**, where a signature now costs half.
 
 | Measure | Now | Target |
 | --- | --- | --- |
-| Landed of 100,000/s with caps | 18,000 to 22,000, with workers half asleep. The suspect is the accounts' lock. | 200,000 |
-| The same without caps | 86,000 to 93,000; 0.4.0 lands all. Not traced. | |
-| `surge.toml` | 81 to 91% missed | None |
-| `peak.toml` and `one-executor-fails.toml` with caps | No miss on a quiet machine; 27% and 64% when the host took 8 vCPUs | None |
-| Caps per intent | 8 to 13 us and 400 bytes | 10% of the CPU time |
-| Export | 2.06 s per million | 1 s |
-| Migration | 8.6 s per million, in one thread | |
+| Highest rate without a miss, with caps, for 10 s | 130,000/s in three runs of three; 0.4.0 reaches 100,000/s without caps. 160,000/s misses 7 to 15% without caps. | 200,000/s for 30 s |
+| The busiest executor at 130,000/s | 37 to 39 us | 24 |
+| **`surge.toml`** | **44 to 50% missed, as with 0.4.0.** It lands 80,000 to 94,000/s, less than the steady rate; not traced. | No miss |
+| `many-bots.toml` | 96% missed, with saturated bots | No miss |
+| `priority.toml` | 46% of the `high` intents missed, with bots that were 1.3 s late | None |
+| `peak.toml` with caps | No miss; p99 of 46 to 47, 46 to 48 and 81 to 82 ms, with no run of 0.4.0 beside it | 44, 44 and 80 |
+| [Shard and codec](batch-path.md), in the replay | 4.1 us, and 6.5 under load | 3.5 |
+| [Caps](caps-under-load.md) in a shard under load | 3.5 us | 10% of the CPU time |
+| [The busiest gateway](gateway-batches.md) | 5.4 us | 1.5 |
+| [Log threads; store and other threads](outcome-costs.md) | 1.3 to 1.6 us; 2.2 | 0.7; 1.3 |
+| [The testbed](testbed-cost.md) | 40 us at 100,000/s, and 23 at 200,000/s | 17 |
+| Export | 2.4 to 3.3 s per million | 1 s |
+| Python | All of 10,000/s, and 30 to 81% of 20,000/s | 20,000/s |
+| HTTP/1.1 at 20,000/s | No miss, in one run of 3 s | Met |
+| Memory beside 100 million outcomes; TLS; `instructions`; separate machines | Not measured | |
 
-Overloads with caps refused 1 to 231 intents per run as `period_limit_exceeded` below half of the cap. The fix was not measured at that load.
-`redundant-bots.toml` with a token per bot was run at full rate only before the agreement on tokens, and never with caps.
+Steps that were not tried:
+
+- A lock and a socket per link. The network's lock costs 2.6 us per intent, and is 40 to 53% busy at 150,000/s.
+- Spreading the signatures. A build takes 24 us on busy SMT siblings, and New York builds 85%.
+- Claims from the unsigned message, and batches with two claims.
+- Batches at an executor whose look-ups are deferred. It forms none, and splits those of its peers.
+- Rejections at the gateway, before the decoding. Fewer than 4.2 messages per intent for many bots.
+- The ledger's large datagrams and remote receivers are tested on loopback, but not timed.
+
+## Return to service
+
+| Measure | Now | Target |
+| --- | --- | --- |
+| An empty disk beside 20 million outcomes | It votes after 1.1 to 2.5 s. 1, 16,101 and 76,389 of 639,228 missed, on a host that withheld 3 to 4 vCPUs. | 3 s beside 100 million, and no miss |
+| The history's copy | 1.25 million outcomes/s | 2 million |
+| `random-workload` | Not run | 0.01% |
+
+With two gaps, one intact peer, throttled links and slow disks, most calls for old landed ids got no final answer in 6 s.
 
 ## Structure and CI
 
-- The layers and their test exist. `Node` still has shared fields, the renames of `progress` and `copy` are not done, and fixed retry intervals are still constants.
-- **CI runs two jobs at once instead of eight, so it misses its 15 minutes.** With eight it took 669 s, and 912 s on a host that withheld 40 to 60% of the CPU time. Six tests
-  failed in that run. Three are corrected: two Solana tests did not resend after `no_quorum`, and the test of a replaced ledger raced with the new ledger. Three are unchanged, and
-  starvation is their inferred cause: `test_swaps_land_while_nodes_misbehave[mainnet]`, `one_timeout_discards_every_idle_connection` (10 against a bound of 8), and
-  `cluster_keeps_its_promises_on_a_ledger_that_behaves_like_a_real_chain` (two sends 5 ms late). Make them independent of time, and lower `JOB_CORE_COUNT` to 4.
-- No whole run of CI has been seen to pass on this code, let alone three in a row. It was never run on 2 cores, or cold together with the validator's build.
-- `scripts/check-long` was never run whole, nor `models/check-models`, of which two counterexample cases need over 40 s. The cluster document has no model.
-- Most new cluster tests ran three to five times under load instead of ten. The test of 0.4.0's migration once got unequal exports with the old export code, and was not traced.
-- `many-bots.toml` and `empty-disk.toml` were never run, and no generated action spends against `has_caps`' transfer cap.
-- The scripts of the bug reports were not run as a whole; ten of those for Solana and the SDKs pass. The new certificate was compared with agave's, but not tried against Frankendancer.
-- No test in CI migrates a Solana cluster. The migration's connections do not resolve DNS names, and it drops `pending-landings`.
+- `Node` still has shared fields, `progress` is not renamed, and `copy` only in `quorate-voting`.
+CI_LINES
+- `scripts/check-long` and `models/check-models` were never run whole. The model of batches does not finish at four members and two peers. Most new cluster tests ran fewer than ten times under load.
+- The new certificate for leaders was compared with agave's, but not tried against Frankendancer. No test in CI migrates a Solana cluster, or an executor with a DNS name.
 
-## Not started
+## Not on main
 
-- The batch path, eight-lane SHA-512, priorities, and cheaper bots, emulator and ledger. The checker already verifies in batches.
-- Voting before the history arrives (R2, R3), replacements without a restart (G5), SDKs that follow the document, and container files. DNS names and mounted keys work.
-- Groups and the handover.
-- On Solana: Yellowstone streams, version 1 transactions (`get_transaction_version` has no caller yet), `lifetime_slots` and the price ladder, and an outcome subscription that survives its executor.
-- The docs: a short README, the journal's index, the small desk's deployment, figures of 0.5.0, and a changelog without bugs that no release had.
+- Yellowstone streams pass their tests on a branch. They need a review, runs with forks and Tower, a change of `watch` without a restart, the example keeper and the porting guide.
+- Not started: replacements without a restart (G5), SDKs that follow the document, container files and a first start without a prepared directory.
+- Not started: groups and the handover.
+- Not started on Solana: version 1 transactions, `lifetime_slots` and the price ladder, and an outcome subscription that survives its executor.
+- The docs lack the small desk's deployment and the figures of 0.5.0, and the README is over its 600 words.
 
 ## Independent checks
 
-Two independent testers (models) checked about 159,000 intents in recorded histories, with three, five and seven executors, on both ledgers, and through migrations from every
-release. The last two histories, of 7,828 intents, ran on aacb7728, after which only documents and tests changed. None had a double landing or a refused id that landed. Their open finds are above.
-They did not try Tower, separate machines, rolling upgrades or high rates.
+TESTERS

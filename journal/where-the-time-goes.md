@@ -107,3 +107,106 @@ Milliseconds from a New York trigger at 100,000/s, in the median run: 56 samples
 
 Without caps the picture is that of 0.4.0: the workers are busy. **With caps they sleep for half of the time while votes wait 100 ms**, so
 the first thing to change is how they coordinate, and not how much they compute. It is a collapse and not a ceiling: 40,000/s with caps misses nothing.
+
+## With the batch path, cheaper caps and priorities (6eaeee8b)
+
+0.4.0 and 6eaeee8b ran alternately for three rounds on one machine of the same kind. `capacity.toml` ran for 10 s and `peak.toml` for 8 s, both after a warm-up
+of 2 s, and 6eaeee8b ran with `--drain-s 3`. The host took 1.9 vCPUs from one run (†), and at most 0.6 from the others. No report has a violation.
+
+**The steady capacity rose by about 30%, and caps no longer collapse it. The main job did not improve:** `surge.toml` misses as much with its caps as 0.4.0 does without them.
+
+### The limit
+
+The first limit assumed an idle core. On this machine under load [a build takes 24 us](batch-path.md), probably because two vCPUs are SMT siblings; the guest does not show that.
+
+| | us of CPU per intent | How it is counted |
+| --- | --- | --- |
+| The busiest executor | 25.2 | Builds of 24 us for 85% of the intents, and the earlier 4.8 for the shard, I/O, the log and the store |
+| The machine | 113 | The three builds of a quorum, 4.8 in each of five executors, and the testbed's budget of 17 |
+
+So 32 vCPUs could land **283,000/s**, which the table uses. Five executors at the busiest one's cost, as the first limit counted, would give 224,000/s.
+
+### The runs
+
+Each cell lists the three rounds. The top of `surge.toml` is seconds 5 to 12. CPU time is the busiest executor's, per offered intent, so rejections lower it.
+
+| Workload | Binary | Missed, % | Landed per second at the top, thousands | Times below the limit | CPU, us |
+| --- | --- | --- | --- | --- | --- |
+| `surge.toml` | 0.4.0, without caps | 44.9, 48.7, 46.9 | 92, 83, 87 | 3.1 to 3.4 | 35, 35, 35 |
+| | New, with caps | **44.9, 50.0, 44.1** | 93, 80, 94 | **3.0 to 3.5** | 34, 34, 33 |
+| 100,000/s | 0.4.0 | 0, 6.1†, 0 | 100, 94†, 100 | 2.8 to 3.0 | 45, 48†, 45 |
+| 130,000/s | 0.4.0 | 15.5, 17.5, 8.0 | 110, 107, 120 | 2.4 to 2.6 | 46, 45, 45 |
+| | New, with caps | **0, 0, 0** | 130, 130, 130 | 2.2 | 39, 38, 37 |
+| 160,000/s | New, without caps | 6.9, 15.5, 9.1 | 149, 135, 145 | 1.9 to 2.1 | 33, 33, 32 |
+| `peak.toml` | New, with caps | 0, 0, 0 | 40, 40, 40 | | 75, 78, 74 |
+
+| p99 in ms, by round; the floors are 41.25, 41.25 and 76.25 | New York | Frankfurt | Tokyo |
+| --- | --- | --- | --- |
+| 0.4.0 at 100,000/s | 54, ∞†, 65 | 51, 281†, 61 | 82, ∞†, 82 |
+| New at 130,000/s with caps | 67, 65, 64 | 69, 66, 65 | 103, 109, 106 |
+| New, `peak.toml` with caps | 45.8, 45.7, 47.0 | 47.1, 45.6, 47.8 | 80.8, 81.9, 80.5 |
+
+In `surge.toml` every p99 is infinite. Neither binary misses a trigger before second 5, which includes the block of 12,000, or from second 13 on. Admission rejected 96 to 97% of the new binary's misses.
+
+**0.4.0 has no result for `peak.toml`,** at 40,000 or 500/s: the measuring script's timeout for a round was too short, and ended those runs before their reports.
+
+The following ran once, on the new binary only:
+
+| Workload | Missed | Other figures |
+| --- | --- | --- |
+| `priority.toml` for 9 s | 83%, and **48,972 of 106,995 `high` intents** | The flood's seconds landed 83,000, 80,000, 55,000 and 46,000, and the next two 14,000 and 32,000 of 40,000. The bots were 1.3 s late at p99, so the run does not isolate admission. |
+| `many-bots.toml` | **96%** | 6,200/s landed of the 100,000. The bots took 122 us per intent, and were 361 ms late at p99. 1.1 million intents had no final answer after the drain. |
+| `one-executor-fails.toml` with caps for 16 s: the pause and the first kill | None | p99 of 50.5, 50.2 and 122 ms; 79 us |
+| `peak.toml` at 500/s | None | p99 of 43.0, 43.0 and 78.2 ms |
+| `quorate demo` | None | p99 of 44.1, 44.1 and 79.6 ms; 18 s in all |
+
+### Phases
+
+Milliseconds from a New York trigger, over intents that landed. `surge.toml` is the median run in seconds 5 to 8, before the fault, with 76 samples. Its slowest 1% is one sample per run,
+so the range of the three runs follows; the worst run was sampled through second 12. 130,000/s with caps is the first round, with 208 samples.
+
+| Phase | `surge.toml`: first / half / last | Long tail | Slowest 1%, at half | 130,000/s: first / half / last | Long tail | Slowest 1%, at half |
+| --- | --- | --- | --- | --- | --- | --- |
+| The bot has made its call | 0.4 | | 2.6 to 2.8 | 0.2 | | 1.0 |
+| The request has arrived | 6.0 / 47.5 / 83.0 | 35, distance | 77 to 114 | 4.4 / 45.5 / 80.7 | 35, distance | 48 |
+| The vote is signed and synced | 11.0 / **104** / 108 | 4 | 197 to 201 | 6.8 / 48.7 / 48.8 | 0; 3.1 executors sign | 68 |
+| The transaction is sent | 110 | | 202 to 233 | 50.8 | | 68 |
+| The bot has its answer | 176 | | 287 to 1,664 | 113 | | 154 |
+
+The median batch has 21 to 24 members in `surge.toml`, and 27 at 130,000/s.
+
+### What the executors do
+
+Percent of one CPU. `surge.toml` is its worst run in seconds 5 to 12, because the other two have almost no samples of the disk. It shows us-east-2, because us-east-1 loses its counters
+with its power. The disk's column comes from few samples in both.
+
+| Threads | Computing | In the kernel | Waiting for a CPU | Waiting for the disk | Asleep |
+| --- | --- | --- | --- | --- | --- |
+| `surge.toml`: 4 workers | 347 | 19 | 8 | 0 | 26 |
+| Gateway | 48 | 12 | 30 | 0 | 10 |
+| Log writer | 4 | 13 | 27 | 56 | 0 |
+| Others | 17 | 16 | 188 | 25 | |
+| 130,000/s: 5 workers of us-east-1 | 414 | 22 | 3 | 0 | 61 |
+| Gateway | 22 | 8 | 13 | 0 | 57 |
+| Log writer | 3 | 12 | 21 | 60 | 4 |
+| Others | 18 | 8 | 111 | 0 | |
+
+At the top of `surge.toml` the workers run for 92 to 97% of the time in New York and Frankfurt, and 83 to 89% in Tokyo. At 130,000/s it is 87% in New York, 84% in Frankfurt and 72% in Tokyo.
+They no longer sleep with caps.
+
+### Why the last ones are last
+
+- **More work.** In `surge.toml` the first vote follows its request by 5 to 9 ms, but the third by 57 to 68, against 3 at 130,000/s. The wait is at the remote executor that completes the quorum,
+  whose workers are saturated. The samples do not show in which queue.
+- **Not the network.** A request reaches the third executor 41 to 42 ms after the first.
+- **Not the disk.** The first vote includes a sync.
+- **The fault is the smaller part.** The three seconds before it land 85,000 to 117,000/s, and the four from it on 63,000 to 92,000.
+
+### What stands in the way
+
+- **The executors' work beside the builds.** At 130,000/s with caps the five take 151 to 162 us per intent together, against the limit's 96; 0.4.0 takes 185 at 100,000/s. The 3.1 builds explain 74 us
+  at 24 each, so the rest takes 77 to 88 against 24. With the testbed's 25 to 27 us, 200,000/s would need 35 to 38 vCPUs.
+- **Overload lowers the throughput.** In all three runs the first second of the top lands the most, 110,000 to 117,000, and none reaches the 130,000 of the steady runs. The cause is not traced. `surge.toml` also differs in its mix of
+  actions, its retries and its redundant bots, and its CPU plan gives us-east-2 four workers instead of five. None of these was measured alone.
+- **The testbed.** The reports mark the emulator and the ledger as saturated in every new run at 130,000 and 160,000/s, so those latencies include their delays. In `priority.toml` and `many-bots.toml` the bots
+  fall behind by hundreds of milliseconds or more, so on one machine neither run separates the executors' limit from the testbed's.
