@@ -95,6 +95,7 @@ impl<D: Driver> Node<D> {
                 }
             }
             if !unsynced.is_empty() {
+                self.recovery.add_logged_requests(&mut unsynced);
                 // A shard tells its peers that it has synced what the store has.
                 self.driver.import_outcomes(&unsynced).await;
                 self.driver.sync_store().await;

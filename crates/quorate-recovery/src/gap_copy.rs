@@ -67,7 +67,7 @@ pub async fn run_gap_copy<S: CatchUpStream>(
         }
     }
     let outcome_count = driver.sync_store().await;
-    state.gap.mark_filled();
+    state.mark_gap_filled();
     host.record_filled_gap(outcome_count).await;
     true
 }

@@ -1,5 +1,5 @@
-//! The requests of the intents that the log left unfinished. A start stores outcomes without the shards, so it completes
-//! those outcomes here.
+//! The requests of the intents that the log left unfinished. A start and its gap store outcomes without the shards, so
+//! those outcomes are completed here.
 
 use std::collections::BTreeMap;
 

@@ -20,7 +20,7 @@ pub struct RecoveryState {
     /// True until the activation. A task holds the read lock while it changes the store without the shards.
     pub(crate) is_import_allowed: async_lock::RwLock<bool>,
     /// It is empty after the activation.
-    pub(crate) logged_requests: Mutex<LoggedRequests>,
+    logged_requests: Mutex<LoggedRequests>,
     /// The log's outcomes at the start, which the repair takes. The store's records of them may be damaged.
     pub(crate) logged_outcomes: Mutex<Vec<Outcome>>,
     /// The provisional landings that the start has copied. Another source may have their requests.
@@ -70,8 +70,20 @@ impl RecoveryState {
     /// Waits for the imports in progress. Afterwards only the shards add outcomes, apart from those of the gap.
     pub async fn end_imports(&self) {
         *self.is_import_allowed.write().await = false;
-        *self.logged_requests.lock() = LoggedRequests::default();
+        if self.gap.get_open_end().is_none() {
+            *self.logged_requests.lock() = LoggedRequests::default();
+        }
         self.provisional_keys.lock().clear();
+    }
+
+    /// Adds the requests of the log's unfinished intents to `outcomes`. Every import that bypasses the shards needs it.
+    pub fn add_logged_requests(&self, outcomes: &mut [Outcome]) {
+        self.logged_requests.lock().complete_outcomes(outcomes);
+    }
+
+    pub(crate) fn mark_gap_filled(&self) {
+        self.gap.mark_filled();
+        *self.logged_requests.lock() = LoggedRequests::default();
     }
 
     /// Reports that no vote of an earlier process counts on the pins from `slot` on.

@@ -16,7 +16,7 @@ const POLL_INTERVAL_US: u64 = 10_000;
 /// provisional landing. Returns how many were added. After an error, some may be missing.
 pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replicas: Vec<Outcome>) -> io::Result<usize> {
     let (driver, state) = (host.get_driver(), host.get_recovery_state());
-    state.logged_requests.lock().complete_outcomes(&mut replicas);
+    state.add_logged_requests(&mut replicas);
     let has_damage = state.count_inherited_hashes() > 0 || !driver.list_damaged_hashes(1).is_empty();
     let damaged = Vec::from_iter(replicas.extract_if(..if has_damage { replicas.len() } else { 0 }, |replica| {
         driver.is_quarantined(replica.key) || state.has_inherited_hash(|| H::Driver::hash_key(replica.key))
