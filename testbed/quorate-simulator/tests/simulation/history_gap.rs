@@ -174,3 +174,9 @@ fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {
     assert!(world.wait_until(120 * SECOND, World::is_ready));
     fill_gaps(&mut world);
 }
+
+/// The other two voters lose their disks, and the peers know the landing from its block alone.
+#[test]
+fn restarted_voter_adds_its_request_to_a_landing_in_its_gap() {
+    check_seed(880);
+}
