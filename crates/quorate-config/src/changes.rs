@@ -50,8 +50,9 @@ fn list_values(document: &ClusterDocument) -> BTreeMap<String, Value> {
     let mut values = BTreeMap::new();
     flatten_value("", &json!({"cluster_version": document.cluster_version, "limits": document.limits}), &mut values);
     tokens.iter().for_each(|(name, token)| flatten_value(&format!("token.{name}"), token, &mut values));
+    // The groups differ only in their numbers of executors, which never change.
+    flatten_value("", &json!(document.groups[0].topology), &mut values);
     for group in &document.groups {
-        flatten_value("", &json!(group.topology), &mut values);
         for member in &group.executors {
             let key = format!("executor.{}", member.name);
             flatten_value(&key, &json!(member.get_addresses()), &mut values);

@@ -19,7 +19,7 @@ pub(crate) fn write_client_directory(
     token: &Token,
     ca_pem: &str,
 ) -> Result<(), ConfigError> {
-    let members = document.to_public().groups.into_iter().flat_map(|group| group.executors);
+    let members = select_seeds(document).into_iter();
     let config = ClientConfig {
         version: FORMAT_VERSION,
         region: None,
@@ -31,6 +31,18 @@ pub(crate) fn write_client_directory(
     write_token_file(&config.base_directory, token)?;
     write_text(&config.base_directory.join(CA_FILE), ca_pem)?;
     write_toml(path, &config)
+}
+
+/// Returns as many executors as the first group has, in the same regions. They alternate among the groups, so that
+/// the loss of one leaves others that forward.
+fn select_seeds(document: &ClusterDocument) -> Vec<PublicMember> {
+    let (groups, mut seeds) = (document.to_public().groups, Vec::new());
+    for (index, default) in groups[0].executors.iter().enumerate() {
+        let members = groups.iter().cycle().skip(index).take(groups.len()).flat_map(|group| &group.executors);
+        let mut members = members.filter(|member| member.region == default.region && !seeds.contains(*member));
+        seeds.push(members.next().expect("the first group has a member for each seed").clone());
+    }
+    seeds
 }
 
 pub(crate) fn write_token_file(client_directory: &Path, token: &Token) -> Result<(), ConfigError> {

@@ -6,7 +6,7 @@ use quorate_transaction::Limits;
 
 use crate::certificates::CertificateAuthority;
 use crate::cluster_file::ClusterFile;
-use crate::document::{ClusterDocument, FIRST_GROUP, Group, MemberAddresses};
+use crate::document::{ClusterDocument, Group, MemberAddresses};
 use crate::error::ConfigError;
 use crate::executor_config::ExecutorConfig;
 use crate::executor_file::ExecutorFile;
@@ -18,10 +18,11 @@ use crate::tokens::TokenSet;
 use crate::topology::Topology;
 
 pub struct ClusterDraft {
-    /// By executor index, as is `addresses`.
+    /// By group and then by executor index, as is `addresses`.
     pub files: Vec<ExecutorFile>,
     pub addresses: Vec<MemberAddresses>,
-    pub topology: Topology,
+    /// Those of `g0`, `g1` and so on.
+    pub topologies: Vec<Topology>,
     pub limits: Limits,
     pub tokens: TokenSet,
 }
@@ -42,9 +43,14 @@ impl ClusterDraft {
         let secrets = (self.files.iter().zip(self.addresses))
             .map(|(file, addresses)| MachineSecrets::generate(&authority, &file.name, addresses))
             .collect::<Result<Vec<_>, _>>()?;
-        let executors = secrets.iter().map(|secrets| secrets.member.clone()).collect();
-        let group = Group { name: FIRST_GROUP.to_owned(), topology: self.topology, executors };
-        let content = ClusterDocument::new(cluster_id, group, self.limits, self.tokens);
+        let mut members = secrets.iter().map(|secrets| secrets.member.clone());
+        let create_group = |topology: Topology| Group {
+            name: topology.get_group(),
+            executors: members.by_ref().take(topology.get_executor_count()).collect(),
+            topology,
+        };
+        let groups = self.topologies.into_iter().map(create_group).collect();
+        let content = ClusterDocument::new(cluster_id, groups, self.limits, self.tokens);
         let document = Arc::new(SignedDocument::sign(&content, &authority)?);
         let create_config = |file: ExecutorFile| {
             let directory = get_directory(&layout.get_executor_config_path(&file.name)).to_owned();

@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use indexmap::IndexMap;
 use quorate_transaction::Limits;
+use quorate_types::{GroupId, MAX_GROUP_COUNT};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{ConfigError, WithPath, check_unique, check_value};
+use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value};
 use crate::executor_config::ExecutorConfig;
 use crate::files::{get_directory, parse_toml, read_text};
-use crate::initialize::{ClusterPlan, ExecutorPlan};
+use crate::initialize::{ClusterPlan, ExecutorPlan, GroupPlan};
 use crate::ledger::{LedgerConfig, SolanaConfig};
 use crate::machine::Machine;
 use crate::settings::Settings;
@@ -60,7 +61,7 @@ impl ClusterPlan {
     /// Reads a cluster file. The plan has one new fee payer.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut plan = Self::parse(&read_text(path)?).with_path(path)?;
-        for executor in &mut plan.executors {
+        for executor in plan.iter_executors_mut() {
             if let LedgerConfig::Solana(solana) = &mut executor.ledger {
                 solana.tpu_identity_file = solana.tpu_identity_file.take().map(|file| get_directory(path).join(file));
             }
@@ -71,10 +72,12 @@ impl ClusterPlan {
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
         let file = ClusterFile::parse(text, false)?;
         file.settings.validate()?;
-        let topology = file.build_topology()?;
-        let executors = file.build_executor_plans(&topology)?;
+        let create_group =
+            |topology: Topology| Ok(GroupPlan { executors: file.build_executor_plans(&topology)?, topology });
+        let groups = file.build_topologies()?.into_iter().map(create_group).collect::<Result<Vec<_>, ConfigError>>()?;
+        let defaults = Self::new(groups[0].topology.clone(), Vec::new());
         let ClusterFile { settings, limits, tokens, .. } = file;
-        Ok(Self { settings, limits, tokens, source_text: Some(text.to_owned()), ..Self::new(topology, executors) })
+        Ok(Self { groups, settings, limits, tokens, source_text: Some(text.to_owned()), ..defaults })
     }
 }
 
@@ -109,9 +112,9 @@ impl ClusterFile {
     /// Returns the file that `quorate apply` finds equal to the document of `configs`.
     pub fn format_text(configs: &[ExecutorConfig]) -> Result<String, ConfigError> {
         let (document, topology) = (&configs[0].document, TopologyFile::from(configs[0].topology.clone()));
-        let mut machines = configs.iter().map(ExecutorConfig::describe_machine);
         let create_entry = |(name, region): (String, Region)| {
-            let machines = machines.by_ref().take(region.executor_count).collect();
+            let configs = configs.iter().filter(|config| config.get_region_name(config.get_own_index()) == name);
+            let machines = configs.map(ExecutorConfig::describe_machine).collect();
             (name, RegionEntry { ledger_rtt_ms: region.ledger_rtt_ms, ledger: None, machines })
         };
         let file = Self {
@@ -128,9 +131,19 @@ impl ClusterFile {
         Ok(HEADER.to_owned() + &toml::to_string(&file).map_err(ConfigError::from_message)?)
     }
 
-    pub fn build_topology(&self) -> Result<Topology, ConfigError> {
+    /// Returns those of `g0`, `g1` and so on.
+    pub fn build_topologies(&self) -> Result<Vec<Topology>, ConfigError> {
+        self.iter_groups().map(|group| Ok(self.build_topology(group)?.with_group(group))).collect()
+    }
+
+    fn iter_groups(&self) -> impl Iterator<Item = GroupId> {
+        (0..=self.get_all_machines().map(|machine| machine.group.0).max().unwrap_or(0)).map(GroupId)
+    }
+
+    fn build_topology(&self, group: GroupId) -> Result<Topology, ConfigError> {
         let to_region = |(name, entry): (&String, &RegionEntry)| {
-            (name.clone(), Region { executor_count: entry.machines.len(), ledger_rtt_ms: entry.ledger_rtt_ms })
+            let executor_count = entry.machines.iter().filter(|machine| machine.group == group).count();
+            (name.clone(), Region { executor_count, ledger_rtt_ms: entry.ledger_rtt_ms })
         };
         Topology::try_from(TopologyFile {
             name: self.name.clone().unwrap_or_else(|| "cluster".to_owned()),
@@ -140,15 +153,31 @@ impl ClusterFile {
         })
     }
 
-    pub fn get_machines(&self) -> impl Iterator<Item = &Machine> {
+    /// Returns the machines of `group` by executor index.
+    pub fn get_machines(&self, group: GroupId) -> impl Iterator<Item = &Machine> {
+        self.get_all_machines().filter(move |machine| machine.group == group)
+    }
+
+    fn get_all_machines(&self) -> impl Iterator<Item = &Machine> {
         self.regions.values().flat_map(|region| &region.machines)
     }
 
     fn validate_machines(&self) -> Result<(), ConfigError> {
-        let machine_count = self.get_machines().count();
-        check_value([3, 5, 7].contains(&machine_count), "number of machines", machine_count, "expected 3, 5 or 7")?;
-        self.get_machines().try_for_each(Machine::validate)?;
-        let addresses: Vec<_> = self.get_machines().map(Machine::get_public_addresses).collect();
+        for machine in self.get_all_machines() {
+            check_range("the number in a machine's group", machine.group.0 as usize, 0..=MAX_GROUP_COUNT - 1)?;
+        }
+        let has_one_group = self.iter_groups().count() == 1;
+        for group in self.iter_groups() {
+            let key = if has_one_group {
+                "number of machines".into()
+            } else {
+                format!("number of machines in group {group}")
+            };
+            let machine_count = self.get_machines(group).count();
+            check_value([3, 5, 7].contains(&machine_count), key, machine_count, "expected 3, 5 or 7")?;
+        }
+        self.get_all_machines().try_for_each(Machine::validate)?;
+        let addresses: Vec<_> = self.get_all_machines().map(Machine::get_public_addresses).collect();
         check_unique("address and peer_port", addresses.iter().map(|[peer, ..]| peer))?;
         let tcp_addresses = addresses.iter().flat_map(|[_, catch_up, api]| [api, catch_up]);
         check_unique("address and api_port or catch_up_port", tcp_addresses)
@@ -156,8 +185,8 @@ impl ClusterFile {
 
     fn build_executor_plans(&self, topology: &Topology) -> Result<Vec<ExecutorPlan>, ConfigError> {
         // All plans have the same routes, so no executor gets a `[[route]]`.
-        let routes: Vec<_> = self.get_machines().map(Machine::get_listen_addresses).collect();
-        let is_local = self.get_machines().take(1).all(|machine| machine.address.is_loopback());
+        let routes: Vec<_> = self.get_machines(topology.get_group()).map(Machine::get_listen_addresses).collect();
+        let is_local = self.get_all_machines().take(1).all(|machine| machine.address.is_loopback());
         let default_data_root = (!is_local).then_some(Path::new(DEFAULT_DATA_ROOT));
         let data_root = self.data_root.as_deref().or(default_data_root);
         if let Some(path) = data_root {
@@ -180,7 +209,7 @@ impl ClusterFile {
                 remote_data_dir: data_root.map(|root| root.join(&topology.get_executor_names()[index])),
             })
         };
-        self.get_machines().enumerate().map(build_plan).collect()
+        self.get_machines(topology.get_group()).enumerate().map(build_plan).collect()
     }
 }
 
@@ -194,6 +223,7 @@ impl ExecutorConfig {
     /// Returns this executor's entry in the cluster file.
     pub(crate) fn describe_machine(&self) -> Machine {
         let member = self.document.iter_members().find(|member| member.name == self.name);
-        Machine::from_addresses(&member.expect("new() found the name").get_addresses(), self.listen.peer.ip())
+        let addresses = member.expect("new() found the name").get_addresses();
+        Machine { group: self.ownership.group, ..Machine::from_addresses(&addresses, self.listen.peer.ip()) }
     }
 }

@@ -1,10 +1,8 @@
 //! The cluster document: everything that all executors share, and that `quorate apply` changes without a restart.
 
-use std::ops::RangeInclusive;
-
 use quorate_rules::DocumentId;
 use quorate_transaction::Limits;
-use quorate_types::Slot;
+use quorate_types::{GroupId, MAX_GROUP_COUNT, PartitionMap, Slot};
 use quorate_wire::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +14,6 @@ use crate::host::HostAddress;
 use crate::keys::PublicKey;
 use crate::tokens::{TokenHash, TokenSet};
 use crate::topology::Topology;
-
-pub(crate) const FIRST_GROUP: &str = "g0";
-const LAST_PARTITION: u16 = (1 << 12) - 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,27 +27,33 @@ pub struct ClusterDocument {
     /// See [`quorate_rules::DocumentLineage`].
     pub ancestors: Vec<DocumentId>,
     pub groups: Vec<Group>,
-    pub partition_map: Vec<PartitionRange>,
+    pub partition_map: PartitionMap,
     pub limits: Limits,
     pub tokens: TokenSet,
 }
 
+/// Executors that vote with each other, on the keys of their own partitions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(from = "SerializedGroup")]
 pub struct Group {
-    pub name: String,
+    pub name: GroupId,
     pub topology: Topology,
     /// By executor index.
     pub executors: Vec<Member>,
 }
 
-/// The group that owns the keys of some partitions.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct PartitionRange {
-    pub partitions: RangeInclusive<u16>,
-    pub group: String,
-    pub ownership_number: u64,
+struct SerializedGroup {
+    name: GroupId,
+    topology: Topology,
+    executors: Vec<Member>,
+}
+
+impl From<SerializedGroup> for Group {
+    fn from(SerializedGroup { name, topology, executors }: SerializedGroup) -> Self {
+        Self { name, topology: topology.with_group(name), executors }
+    }
 }
 
 /// Where others reach an executor.
@@ -85,12 +86,12 @@ pub struct PublicDocument {
     pub version: u64,
     pub cluster_version: ClusterVersion,
     pub groups: Vec<PublicGroup>,
-    pub partition_map: Vec<PartitionRange>,
+    pub partition_map: PartitionMap,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PublicGroup {
-    pub name: String,
+    pub name: GroupId,
     pub executors: Vec<PublicMember>,
 }
 
@@ -141,32 +142,38 @@ impl Group {
             let key = format_args!("executor {name}: peer_address");
             check_value(has_same_family, key, peer_address, "expected one IP version for all executors")?;
         }
-        check_unique("peer_address", self.executors.iter().map(|member| &member.peer_address))?;
-        check_unique("peer_public_key", self.executors.iter().map(|member| member.peer_public_key))?;
-        check_unique("certificate_sha256", self.executors.iter().map(|member| member.certificate_sha256))
+        Ok(())
     }
 }
 
 impl ClusterDocument {
-    /// Returns the first document of a cluster, whose one `group` owns every partition.
-    pub(crate) fn new(cluster_id: ClusterId, group: Group, limits: Limits, tokens: TokenSet) -> Self {
-        let range = PartitionRange { partitions: 0..=LAST_PARTITION, group: group.name.clone(), ownership_number: 0 };
+    /// Returns the first document of a cluster, whose `groups` are `g0`, `g1` and so on, and own equal shares.
+    pub(crate) fn new(cluster_id: ClusterId, groups: Vec<Group>, limits: Limits, tokens: TokenSet) -> Self {
         Self {
             cluster_version: ClusterVersion::NEWEST,
             cluster_version_slot: 0,
             cluster_id,
             version: 1,
             ancestors: Vec::new(),
-            groups: vec![group],
-            partition_map: vec![range],
+            partition_map: PartitionMap::from_group_count(groups.len()),
+            groups,
             limits,
             tokens,
         }
     }
 
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {
-        check_range("number of groups", self.groups.len(), 1..=1)?;
+        check_range("number of groups", self.groups.len(), 1..=MAX_GROUP_COUNT)?;
+        check_unique("group", self.groups.iter().map(|group| group.name))?;
         self.groups.iter().try_for_each(Group::validate)?;
+        check_unique("name of an executor", self.iter_members().map(|member| &member.name))?;
+        check_unique("peer_address", self.iter_members().map(|member| &member.peer_address))?;
+        check_unique("peer_public_key", self.iter_members().map(|member| member.peer_public_key))?;
+        check_unique("certificate_sha256", self.iter_members().map(|member| member.certificate_sha256))?;
+        for owner in self.partition_map.get_ranges().iter().map(|range| range.group) {
+            let is_known = self.groups.iter().any(|group| group.name == owner);
+            check_value(is_known, "partition_map.group", owner, "the document has no such group")?;
+        }
         self.tokens.validate()?;
         self.tokens.check_limits(&self.limits)?;
         self.limits.validate().map_err(ConfigError::from_message)
@@ -185,6 +192,11 @@ impl ClusterDocument {
         self.groups.iter().flat_map(|group| &group.executors)
     }
 
+    /// Returns the executors by group and then by executor index, as [`Self::iter_members`] does.
+    pub(crate) fn iter_members_mut(&mut self) -> impl Iterator<Item = &mut Member> {
+        self.groups.iter_mut().flat_map(|group| &mut group.executors)
+    }
+
     pub(crate) fn to_public(&self) -> PublicDocument {
         let convert_group = |group: &Group| {
             let convert_member = |(index, member): (usize, &Member)| PublicMember {
@@ -194,7 +206,7 @@ impl ClusterDocument {
                 machine_name: format_machine_name(member.peer_public_key),
             };
             let executors = group.executors.iter().enumerate().map(convert_member).collect();
-            PublicGroup { name: group.name.clone(), executors }
+            PublicGroup { name: group.name, executors }
         };
         PublicDocument {
             cluster_id: self.cluster_id,

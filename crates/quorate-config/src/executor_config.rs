@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quorate_transaction::{SignerSecret, SigningKey, StrategyRegistry, TransactionBuilder};
-use quorate_types::ExecutorIndex;
+use quorate_types::{ExecutorIndex, Ownership};
 use rustls::pki_types::CertificateDer;
 
 use crate::certificates::{CertificateHash, TlsIdentity, load_certificates};
@@ -28,6 +28,7 @@ pub struct ExecutorConfig {
     pub executors: Vec<Member>,
     /// That of its group.
     pub topology: Topology,
+    pub ownership: Ownership,
     /// The directory against which relative paths resolve.
     pub base_directory: PathBuf,
 }
@@ -76,7 +77,8 @@ impl ExecutorConfig {
             check_value(has_same_family, key, &member.peer_address, "expected the IP version of listen.peer")?;
         }
         check_unique("the peer_address after [[route]]", executors.iter().map(|member| &member.peer_address))?;
-        Ok(Self { executors, topology: group.topology.clone(), file, document, base_directory })
+        let ownership = document.partition_map.get_ownership(group.name);
+        Ok(Self { executors, topology: group.topology.clone(), ownership, file, document, base_directory })
     }
 
     /// Reads `path`, and the cluster document beside it.
@@ -109,6 +111,12 @@ impl ExecutorConfig {
 
     pub fn get_own_index(&self) -> ExecutorIndex {
         self.topology.find_executor(&self.name).expect("new() found the name in the topology")
+    }
+
+    /// Returns the id that data directories, peer links and epoch records carry, so that no other group accepts them. That of
+    /// the first group is the cluster's id.
+    pub fn get_group_key(&self) -> [u8; 16] {
+        (u128::from_be_bytes(self.cluster_id.0) ^ u128::from(self.ownership.group.0)).to_be_bytes()
     }
 
     pub fn create_cluster(&self) -> quorate_wire::Cluster {

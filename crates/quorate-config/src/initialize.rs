@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use quorate_storage::DataDirectory;
 use quorate_transaction::Limits;
+use quorate_types::{GroupId, MAX_GROUP_COUNT};
 
 use crate::client_files::write_client_directory;
 use crate::cluster_draft::ClusterDraft;
 use crate::cluster_id::ClusterId;
 use crate::document::MemberAddresses;
-use crate::error::{ConfigError, check_value};
+use crate::error::{ConfigError, check_range, check_value};
 use crate::executor_config::ExecutorConfig;
 use crate::executor_file::{ExecutorAddresses, ExecutorFile, IdentityFiles, Route, TlsFiles};
 use crate::fee_payers::FeePayerEntry;
@@ -29,7 +30,7 @@ const TPU_IDENTITY_FILE: &str = "tpu-identity.json";
 #[derive(Clone, Debug)]
 pub struct ExecutorPlan {
     pub listen: ExecutorAddresses,
-    /// The addresses at which this executor reaches each executor, itself included, by executor index.
+    /// The addresses at which this executor reaches each executor of its group, itself included, by executor index.
     pub routes: Vec<ExecutorAddresses>,
     /// The host in the cluster document, instead of the IP address of this executor's own entry in `routes`.
     pub host: Option<Host>,
@@ -50,7 +51,7 @@ impl ExecutorPlan {
         MemberAddresses { peer_address, catch_up_address, api_url: self.api_url.clone() }
     }
 
-    /// Returns where this executor's routes differ from the document of `plans`.
+    /// Returns where this executor's routes differ from the document of `plans`, which are those of its group.
     pub(crate) fn list_routes(&self, plans: &[Self]) -> Vec<Route> {
         let list_peer_routes = |(index, plan): (usize, &Self)| {
             let [own, actual] = [plan, self].map(|plan| [plan.routes[index].peer, plan.routes[index].catch_up]);
@@ -61,10 +62,16 @@ impl ExecutorPlan {
 }
 
 #[derive(Clone, Debug)]
-pub struct ClusterPlan {
+pub struct GroupPlan {
     pub topology: Topology,
     /// By executor index.
     pub executors: Vec<ExecutorPlan>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterPlan {
+    /// `g0`, `g1` and so on.
+    pub groups: Vec<GroupPlan>,
     pub settings: Settings,
     pub limits: Limits,
     pub tokens: Vec<TokenGrant>,
@@ -78,12 +85,11 @@ pub struct ClusterPlan {
 }
 
 impl ClusterPlan {
-    /// Returns a plan with default settings and limits, one new fee payer, new secrets, and no token or authority.
+    /// Returns a plan with one group, default settings and limits, one new fee payer, new secrets, and no token or authority.
     pub fn new(topology: Topology, executors: Vec<ExecutorPlan>) -> Self {
         let fee_payers = vec![Keypair::generate(KeyAlgorithm::Ed25519)];
         Self {
-            topology,
-            executors,
+            groups: vec![GroupPlan { topology, executors }],
             settings: Settings::default(),
             limits: Limits::default(),
             tokens: Vec::new(),
@@ -94,6 +100,14 @@ impl ClusterPlan {
             source_text: None,
         }
     }
+
+    pub fn add_group(&mut self, topology: &Topology, executors: Vec<ExecutorPlan>) {
+        self.groups.push(GroupPlan { topology: topology.with_group(GroupId(self.groups.len() as u32)), executors });
+    }
+
+    pub fn iter_executors_mut(&mut self) -> impl Iterator<Item = &mut ExecutorPlan> {
+        self.groups.iter_mut().flat_map(|group| &mut group.executors)
+    }
 }
 
 #[derive(Debug)]
@@ -101,7 +115,7 @@ pub struct InitializedCluster {
     pub layout: ClusterLayout,
     pub cluster_id: ClusterId,
     pub default_fee_payer: PublicKey,
-    /// By executor index.
+    /// By group and then by executor index.
     pub configs: Vec<ExecutorConfig>,
     /// In the order of [`ClusterPlan::tokens`].
     pub tokens: Vec<Token>,
@@ -112,23 +126,29 @@ pub struct InitializedCluster {
 pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result<InitializedCluster, ConfigError> {
     let layout = ClusterLayout::new(output_directory)?;
     layout.check_unused()?;
-    let names = plan.topology.get_executor_names();
-    for count in plan.executors.iter().map(|executor| executor.routes.len()).chain([plan.executors.len()]) {
-        check_value(count == names.len(), "number of executors", count, format_args!("expected {}", names.len()))?;
+    check_range("number of groups", plan.groups.len(), 1..=MAX_GROUP_COUNT)?;
+    for GroupPlan { topology, executors } in &plan.groups {
+        let expected = topology.get_executor_count();
+        for count in executors.iter().map(|executor| executor.routes.len()).chain([executors.len()]) {
+            check_value(count == expected, "number of executors", count, format_args!("expected {expected}"))?;
+        }
     }
+    let iter_executors =
+        || plan.groups.iter().flat_map(|group| (0..group.executors.len()).map(move |index| (group, index)));
     let cluster_file_path = layout.get_cluster_file_path();
     let is_unused = !cluster_file_path.exists() || Some(read_text(&cluster_file_path)?) == plan.source_text;
     let requirement = "it has a cluster.toml other than the input, which init would overwrite";
     check_value(is_unused, "output directory", &layout.root, requirement)?;
     let cluster_id = ClusterId(generate_secret_bytes());
-    let mut files: Vec<_> = (0..names.len()).map(|index| build_file(plan, &layout, cluster_id, index)).collect();
+    let mut files: Vec<_> =
+        iter_executors().map(|(group, index)| build_file(plan, group, &layout, cluster_id, index)).collect();
     let tpu_identities = files.iter_mut().map(import_tpu_identity).collect::<Result<Vec<_>, _>>()?;
     let mut token_set = TokenSet::default();
     let tokens = plan.tokens.iter().map(|grant| token_set.issue_token(grant)).collect::<Result<Vec<_>, _>>()?;
     let draft = ClusterDraft {
         files,
-        addresses: plan.executors.iter().enumerate().map(|(index, own)| own.get_member_addresses(index)).collect(),
-        topology: plan.topology.clone(),
+        addresses: iter_executors().map(|(group, index)| group.executors[index].get_member_addresses(index)).collect(),
+        topologies: plan.groups.iter().map(|group| group.topology.clone()).collect(),
         limits: plan.limits.clone(),
         tokens: token_set,
     };
@@ -138,7 +158,7 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
 
     plan.source_text.iter().try_for_each(|text| write_text(&layout.get_initial_file_path(), text))?;
     for (config, tpu_identity) in configs.iter().zip(&tpu_identities) {
-        DataDirectory::format(&layout.get_data_directory(&config.name), cluster_id.0, config.get_own_index())
+        DataDirectory::format(&layout.get_data_directory(&config.name), config.get_group_key(), config.get_own_index())
             .map_err(ConfigError::from_message)?;
         tpu_identity.iter().try_for_each(|key| key.save(&config.base_directory.join(TPU_IDENTITY_FILE)))?;
         for (keypair, entry) in plan.fee_payers.iter().zip(&config.fee_payers) {
@@ -165,8 +185,14 @@ fn import_tpu_identity(config: &mut ExecutorFile) -> Result<Option<Keypair>, Con
     Keypair::load(KeyAlgorithm::Ed25519, &std::mem::replace(path, TPU_IDENTITY_FILE.into())).map(Some)
 }
 
-fn build_file(plan: &ClusterPlan, layout: &ClusterLayout, cluster_id: ClusterId, own_index: usize) -> ExecutorFile {
-    let (own, name) = (&plan.executors[own_index], plan.topology.get_executor_names()[own_index].clone());
+fn build_file(
+    plan: &ClusterPlan,
+    group: &GroupPlan,
+    layout: &ClusterLayout,
+    cluster_id: ClusterId,
+    own_index: usize,
+) -> ExecutorFile {
+    let (own, name) = (&group.executors[own_index], group.topology.get_executor_names()[own_index].clone());
     let build_fee_payer =
         |(index, key): (usize, &Keypair)| FeePayerEntry::new(key.get_public_key(), (index == 0).then_some(0));
     ExecutorFile {
@@ -178,7 +204,7 @@ fn build_file(plan: &ClusterPlan, layout: &ClusterLayout, cluster_id: ClusterId,
         api_tls: own.api_url.starts_with("https:").then(TlsFiles::default),
         identity: IdentityFiles::default(),
         settings: plan.settings.clone(),
-        routes: own.list_routes(&plan.executors),
+        routes: own.list_routes(&group.executors),
         fee_payers: plan.fee_payers.iter().enumerate().map(build_fee_payer).collect(),
         authorities: plan.authorities.iter().map(|key| KeyEntry::from_authority(key.get_public_key())).collect(),
         signer_secret: Some(KeyEntry::from_signer_secret(plan.signer_secret.get_public_key())),

@@ -38,22 +38,21 @@ pub use client_config::{ClientConfig, Endpoint};
 pub use client_files::replace_client_authority;
 pub use cluster_draft::{ClusterDraft, SignedCluster};
 pub use cluster_id::ClusterId;
-pub use document::{
-    ClusterDocument, Group, Member, MemberAddresses, PartitionRange, PublicDocument, PublicGroup, PublicMember,
-};
+pub use document::{ClusterDocument, Group, Member, MemberAddresses, PublicDocument, PublicGroup, PublicMember};
 pub use error::{ConfigError, WithPath, check_range};
 pub use executor_config::{ExecutorConfig, SigningKeys};
 pub use executor_file::{ExecutorAddresses, ExecutorFile, IdentityFiles, Route, TlsFiles};
 pub use fee_payers::FeePayerEntry;
 pub use files::{parse_toml, read_secret_text, read_text, write_text, write_toml};
 pub use host::{Host, HostAddress};
-pub use initialize::{ClusterPlan, ExecutorPlan, InitializedCluster, initialize_cluster};
+pub use initialize::{ClusterPlan, ExecutorPlan, GroupPlan, InitializedCluster, initialize_cluster};
 pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
 pub use ledger::{LedgerAddresses, LedgerConfig, SendEndpoint, SolanaConfig};
 pub use machine::Machine;
 pub use previous_secrets::load_previous_secrets;
 use quorate_api::config::{client_config, error};
+pub use quorate_types::{GroupId, PartitionMap};
 pub use quorate_wire::ClusterVersion;
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use signed_document::{AuthorityKey, DocumentError, DocumentReceipt, SignedDocument, SignedPublicDocument};

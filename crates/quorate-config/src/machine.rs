@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
+use quorate_types::GroupId;
 use rustls::pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -22,6 +23,8 @@ const DEFAULT_CATCH_UP_PORT: u16 = 7402;
 pub struct Machine {
     /// The address at which peers and bots reach the machine, and from which peers see its packets.
     pub address: Host,
+    #[serde(default, skip_serializing_if = "GroupId::is_first")]
+    pub group: GroupId,
     /// The local address to bind, if `address` is translated on the way.
     pub listen_address: Option<IpAddr>,
     /// A DNS name that bots use instead of `address`.
@@ -42,6 +45,7 @@ impl Machine {
     pub fn from_address(address: Host) -> Self {
         Self {
             address,
+            group: GroupId::FIRST,
             listen_address: None,
             api_host: None,
             loopback_tls: false,

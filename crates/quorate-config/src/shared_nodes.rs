@@ -68,11 +68,12 @@ impl ExecutorConfig {
             .collect()
     }
 
-    /// Fails if a quorum of `configs` has one of this executor's own nodes. A cluster that runs on one machine together
+    /// Fails if a quorum of its group in `configs` has one of this executor's own nodes. A cluster that runs on one machine together
     /// with its node tolerates no fault of that machine anyway, and passes.
     pub(crate) fn check_own_nodes(&self, configs: &[Self]) -> Result<(), ConfigError> {
         for node in self.list_own_nodes() {
-            let users = configs.iter().filter(|config| config.list_own_nodes().contains(&node));
+            let users = configs.iter().filter(|config| config.ownership.group == self.ownership.group);
+            let users = users.filter(|config| config.list_own_nodes().contains(&node));
             let names: Vec<_> = users.map(|config| config.name.as_str()).collect();
             if let Some(host) = node.host.filter(|_| names.len() >= self.topology.get_quorum_size()) {
                 return Err(ConfigError::from_message(format_args!(

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use indexmap::IndexMap;
 use quorate_rules::Quorums;
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_types::{ExecutorIndex, ExecutorSet, GroupId, MAX_EXECUTOR_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, WithPath, check_name, check_range, check_unique, check_value};
@@ -49,6 +49,8 @@ pub(crate) struct TopologyFile {
 #[serde(try_from = "TopologyFile", into = "TopologyFile")]
 pub struct Topology {
     file: TopologyFile,
+    /// It is not serialized.
+    group: GroupId,
     executor_names: Vec<String>,
     executor_region_indexes: Vec<usize>,
     /// One-way delays along the shortest path, by region index.
@@ -82,6 +84,15 @@ impl Topology {
 
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
         parse_toml::<TopologyFile>(text)?.try_into()
+    }
+
+    /// Returns this topology for `group`. In any group but the first, an executor's name starts with the group's.
+    pub fn with_group(&self, group: GroupId) -> Self {
+        Self { group, executor_names: list_executor_names(&self.file, group), ..self.clone() }
+    }
+
+    pub fn get_group(&self) -> GroupId {
+        self.group
     }
 
     pub fn get_name(&self) -> &str {
@@ -180,22 +191,20 @@ impl TryFrom<TopologyFile> for Topology {
     fn try_from(file: TopologyFile) -> Result<Self, ConfigError> {
         check_range("local_rtt_ms", file.local_rtt_ms, 0.0..=MAX_RTT_MS)?;
         check_range("number of regions", file.regions.len(), 1..=MAX_REGION_COUNT)?;
-        let (mut executor_names, mut executor_region_indexes) = (Vec::new(), Vec::new());
+        let mut executor_region_indexes = Vec::new();
         for (region_index, (name, region)) in file.regions.iter().enumerate() {
             check_name("regions", name)?;
             check_range(format_args!("regions.{name}.executor_count"), region.executor_count, 0..=MAX_EXECUTOR_COUNT)?;
             check_range(format_args!("regions.{name}.ledger_rtt_ms"), region.ledger_rtt_ms, 0.0..=MAX_RTT_MS)?;
-            for number in 1..=region.executor_count {
-                executor_names.push(format!("{name}-{number}"));
-                executor_region_indexes.push(region_index);
-            }
+            executor_region_indexes.extend(std::iter::repeat_n(region_index, region.executor_count));
         }
+        let executor_names = list_executor_names(&file, GroupId::FIRST);
         let executor_count = executor_names.len();
         let key = "executor_count of all regions";
         check_value([3, 5, 7].contains(&executor_count), key, executor_count, "expected 3, 5 or 7")?;
         check_unique("name of a region or executor", file.regions.keys().chain(&executor_names))?;
         let delays_ms = compute_delays_ms(&file)?;
-        Ok(Self { file, executor_names, executor_region_indexes, delays_ms })
+        Ok(Self { file, group: GroupId::FIRST, executor_names, executor_region_indexes, delays_ms })
     }
 }
 
@@ -203,6 +212,13 @@ impl From<Topology> for TopologyFile {
     fn from(topology: Topology) -> Self {
         topology.file
     }
+}
+
+fn list_executor_names(file: &TopologyFile, group: GroupId) -> Vec<String> {
+    let prefix = if group.is_first() { String::new() } else { format!("{group}-") };
+    let numbers =
+        file.regions.iter().flat_map(|(name, region)| (1..=region.executor_count).map(move |number| (name, number)));
+    numbers.map(|(region_name, number)| format!("{prefix}{region_name}-{number}")).collect()
 }
 
 fn compute_delays_ms(file: &TopologyFile) -> Result<Vec<Vec<f64>>, ConfigError> {

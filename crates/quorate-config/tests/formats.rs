@@ -148,7 +148,7 @@ proptest! {
         if let Ok(config) = ClientConfig::parse(&text) {
             prop_assert_eq!(ClientConfig::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
         }
-        if let Ok(topology) = Topology::parse(&text).or_else(|_| ClusterPlan::parse(&text).map(|plan| plan.topology)) {
+        if let Ok(topology) = Topology::parse(&text).or_else(|_| ClusterPlan::parse(&text).map(|plan| plan.groups[0].topology.clone())) {
             prop_assert_eq!(Topology::parse(&toml::to_string(&topology).unwrap()).unwrap(), topology);
         }
     }

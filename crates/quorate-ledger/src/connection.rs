@@ -3,7 +3,7 @@
 use std::io;
 
 use quorate_transaction::{Address, Hash, SlotWindow};
-use quorate_types::{Execution, IntentKey, RecordEntry, Signature, Slot};
+use quorate_types::{Execution, IntentKey, Ownership, RecordEntry, Signature, Slot};
 use quorate_wire::LedgerDelay;
 
 use crate::{Receipt, SolanaConnection};
@@ -115,6 +115,22 @@ impl Block {
     pub fn add_transaction(&mut self, entry: BlockEntry, cosigners: &[Address]) {
         self.cosigners.extend(cosigners.iter().map(|&signer| (self.transactions.len(), signer)));
         self.transactions.push(entry);
+    }
+
+    /// Returns what the group of `ownership` follows: the intents of its partitions, its own epoch records, and every
+    /// transaction without an intent key, which no group owns and which can be a theft.
+    pub fn select_owned(&self, ownership: &Ownership) -> Self {
+        let records = self.records.iter().filter(|record| record.group == ownership.group.0).cloned().collect();
+        let mut block = Self { time_ms: self.time_ms, records, ..Self::new(self.slot, Vec::new()) };
+        let mut cosigners = self.cosigners.iter().peekable();
+        for (index, entry) in self.transactions.iter().enumerate() {
+            let is_selected = entry.intent_key.is_none_or(|key| ownership.owns_key(key));
+            while let Some((_, signer)) = cosigners.next_if(|(signed_index, _)| *signed_index == index) {
+                block.cosigners.extend(is_selected.then_some((block.transactions.len(), *signer)));
+            }
+            block.transactions.extend(is_selected.then_some(*entry));
+        }
+        block
     }
 
     /// Returns the transactions that have a signer for which `is_match` holds.

@@ -30,7 +30,10 @@ impl ClusterDirectory {
                 let region_executors = topology.get_region_executors(topology.get_region_index(index));
                 let region = file.get_mut("regions")?.get_mut(config.get_region_name(index))?;
                 let number = region_executors.iter().position(|other| other == index)?;
-                let entry = region.get_mut("machines")?.get_mut(number)?;
+                let group = config.ownership.group.to_string();
+                let is_in_group =
+                    |entry: &&mut Value| entry.get("group").and_then(Value::as_str).unwrap_or("g0") == group;
+                let entry = region.get_mut("machines")?.as_array_mut()?.iter_mut().filter(is_in_group).nth(number)?;
                 *entry = Value::try_from(config.describe_machine()).expect("a machine is a table");
             }
             Some(())

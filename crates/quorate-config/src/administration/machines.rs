@@ -26,10 +26,9 @@ impl ClusterDirectory {
     /// `[api_tls]` and any port that `machine` omits stay as they were, and at the old address everything that it omits.
     /// No data directory is formatted: the executor starts empty and copies from its peers.
     pub fn replace_machine(&mut self, name: &str, machine: &Machine) -> Result<(), ConfigError> {
-        let topology = &self.configs[0].topology;
-        let index = topology.find_executor(name).ok_or_else(|| {
-            let requirement = format_args!("expected one of {:?}", topology.get_executor_names());
-            ConfigError::from_value("executor", name, requirement)
+        let index = self.configs.iter().position(|config| config.name == name).ok_or_else(|| {
+            let names = Vec::from_iter(self.configs.iter().map(|config| &config.name));
+            ConfigError::from_value("executor", name, format_args!("expected one of {names:?}"))
         })?;
         let (previous, present) = (&self.configs[index], self.configs[index].describe_machine());
         let has_moved = machine.address != present.address;
@@ -49,7 +48,8 @@ impl ClusterDirectory {
         let authority = self.load_authority()?;
         let secrets = MachineSecrets::generate(&authority, name, addresses)?;
         let mut content = self.copy_content();
-        let old_member = std::mem::replace(&mut content.groups[0].executors[index], secrets.member.clone());
+        let member = content.iter_members_mut().nth(index).expect("each configuration has a member");
+        let old_member = std::mem::replace(member, secrets.member.clone());
         let document = self.sign_successor(content, &[])?;
         let config = self.create_config(index, file, &document)?;
         if machine.solana_rpc_url.is_some() {
@@ -65,20 +65,22 @@ impl ClusterDirectory {
         self.save_document(document)
     }
 
-    /// Gives a cluster on one machine the ports, routes and ledgers of `plans`. `update_file` makes any other change.
+    /// Gives a cluster on one machine the ports, routes and ledgers of `plans`, which are in the order of
+    /// [`Self::get_configs`]. `update_file` makes any other change.
     pub fn set_local_addresses(
         &mut self,
         plans: &[ExecutorPlan],
         update_file: impl Fn(usize, &mut ExecutorFile),
     ) -> Result<(), ConfigError> {
         let mut content = self.copy_content();
-        for (index, member) in content.groups[0].executors.iter_mut().enumerate() {
-            member.set_addresses(plans[index].get_member_addresses(index));
+        for (index, member) in content.iter_members_mut().enumerate() {
+            member.set_addresses(plans[index].get_member_addresses(self.configs[index].get_own_index()));
         }
         let has_changed = content.groups != self.get_document().groups;
         let document = if has_changed { self.sign_successor(content, &[])? } else { Arc::clone(self.get_document()) };
         let create_config = |(index, plan): (usize, &ExecutorPlan)| {
-            let routes = plan.list_routes(plans);
+            let first_index = index - self.configs[index].get_own_index();
+            let routes = plan.list_routes(&plans[first_index..][..self.configs[index].executors.len()]);
             let mut file = ExecutorFile { listen: plan.listen, routes, ..self.configs[index].file.clone() };
             update_file(index, &mut file);
             self.create_config(index, file, &document)
@@ -102,7 +104,8 @@ impl ClusterDirectory {
             file.listen = machine.get_listen_addresses();
         }
         if has_same_addresses {
-            return (file, self.get_document().groups[0].executors[index].get_addresses());
+            let member = self.get_document().iter_members().nth(index).expect("each configuration has a member");
+            return (file, member.get_addresses());
         }
         file.api_tls = addresses.api_url.starts_with("https:").then(|| file.api_tls.take().unwrap_or_default());
         (file, addresses)
@@ -120,7 +123,8 @@ impl ClusterDirectory {
 
     /// Writes the files that follow from the addresses of `config`, whose document is not saved yet.
     pub(super) fn save_moved_config(&mut self, config: ExecutorConfig) -> Result<(), ConfigError> {
-        let (index, api_url) = (config.get_own_index(), &config.get_own_member().api_url);
+        let index = self.configs.iter().position(|own| own.name == config.name).expect("a name never changes");
+        let api_url = &config.get_own_member().api_url;
         let old_api_url = &self.configs[index].get_own_member().api_url;
         if api_url != old_api_url {
             update_client_endpoints(&self.layout, &config.name, api_url)?;

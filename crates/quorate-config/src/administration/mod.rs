@@ -70,7 +70,7 @@ impl ClusterDirectory {
         Ok(directory)
     }
 
-    /// Returns the configurations by executor index.
+    /// Returns the configurations by group and then by executor index.
     pub fn get_configs(&self) -> &[ExecutorConfig] {
         &self.configs
     }

@@ -12,6 +12,7 @@ use crate::error::{ConfigError, WithPath, check_unique, check_value};
 use crate::executor_file::ExecutorFile;
 use crate::files::{parse_toml, read_text};
 use crate::ledger::LedgerConfig;
+use crate::machine::Machine;
 use crate::signed_document::SignedDocument;
 use crate::tokens::{Token, TokenGrant, TokenSet};
 
@@ -51,13 +52,29 @@ impl ClusterDirectory {
     fn plan_changes(&self, text: &str) -> Result<PendingChanges, ConfigError> {
         let file = ClusterFile::parse(text, matches!(self.configs[0].ledger, LedgerConfig::Solana(_)))?;
         self.check_initial_keys(text)?;
-        let (topology, mut content) = (file.build_topology()?, self.copy_content());
-        let group = &mut content.groups[0];
-        let (names, expected) = (topology.get_executor_names(), group.topology.get_executor_names());
-        check_value(names == expected, "the executors of [regions]", names, format_args!("expected {expected:?}"))?;
-        group.topology = topology;
+        let (topologies, mut content) = (file.build_topologies()?, self.copy_content());
+        let requirement = "a cluster keeps the groups and executors that `quorate init` gave it";
+        let (group_count, expected) = (topologies.len(), content.groups.len());
+        check_value(
+            group_count == expected,
+            "number of groups",
+            group_count,
+            format_args!("expected {expected}; {requirement}"),
+        )?;
+        for (group, topology) in content.groups.iter_mut().zip(topologies) {
+            let (names, expected) = (topology.get_executor_names(), group.topology.get_executor_names());
+            check_value(
+                names == expected,
+                "the executors of [regions]",
+                names,
+                format_args!("expected {expected:?}; {requirement}"),
+            )?;
+            group.topology = topology;
+        }
         let (mut files, mut moved_executors) = (Vec::new(), Vec::new());
-        for (index, (machine, member)) in file.get_machines().zip(&mut group.executors).enumerate() {
+        let machines = self.get_document().groups.iter().flat_map(|group| file.get_machines(group.name));
+        for (index, (machine, member)) in machines.zip(content.iter_members_mut()).enumerate() {
+            self.check_machine_group(index, machine)?;
             let (own_file, addresses) = self.plan_addresses(index, machine);
             if own_file != self.configs[index].file || addresses.api_url != member.api_url {
                 moved_executors.push(member.name.clone());
@@ -71,6 +88,17 @@ impl ClusterDirectory {
         let document = self.get_document();
         let (changes, increases) = (document.list_changes(&content), document.list_increases(&content));
         Ok(PendingChanges { changes, increases, moved_executors, content, files, new_tokens })
+    }
+
+    /// Two machines that exchange their `group` leave every name as it is, and would pass for two moves.
+    fn check_machine_group(&self, index: usize, machine: &Machine) -> Result<(), ConfigError> {
+        let [peer_address, ..] = machine.get_public_addresses();
+        let members = self.configs.iter().zip(self.get_document().iter_members());
+        let mut others = members.filter(|(config, _)| config.ownership.group != self.configs[index].ownership.group);
+        others.find(|(_, member)| member.peer_address == peer_address).map_or(Ok(()), |(config, _)| {
+            let requirement = format_args!("the machine is {}, and an executor cannot change its group", config.name);
+            Err(ConfigError::from_value(format_args!("machine {peer_address}: group"), machine.group, requirement))
+        })
     }
 
     /// The input of `quorate init` may serve as `cluster.toml`, but an edit of a key that only `init` reads has no effect.

@@ -87,7 +87,7 @@ impl LedgerState {
                 }
                 read_slot = block.slot;
                 let block_time = BlockTime { slot: block.slot, time_ms: block.time_ms };
-                handle_block(block);
+                handle_block(self.select_owned(block));
                 self.fallbacks.lock().get_coverage(fallback_index).block = block_time;
             }
         }

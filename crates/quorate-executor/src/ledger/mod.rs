@@ -20,7 +20,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerConnection, LedgerError, SolanaConnection, Subscription};
 use quorate_storage::{DataDirectory, OutcomeStore};
-use quorate_types::Slot;
+use quorate_types::{Ownership, Slot};
 use quorate_wire::LedgerDelay;
 
 pub use self::connect::connect_ledger;
@@ -40,6 +40,7 @@ pub struct LedgerState {
     pub feed: ArcSwapOption<Feed>,
     pub delay: ArcSwap<LedgerDelay>,
     connection: Arc<dyn LedgerConnection>,
+    ownership: Ownership,
     first_subscription: Mutex<Option<FirstSubscription>>,
     identity: IdentityCheck,
     report: Mutex<LedgerReport>,
@@ -57,6 +58,7 @@ impl LedgerState {
         SubscribingConnection { connection, first_subscription }: SubscribingConnection,
         directory: DataDirectory,
         max_blockhash_age: Slot,
+        ownership: Ownership,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             feed: ArcSwapOption::empty(),
@@ -66,6 +68,7 @@ impl LedgerState {
                 connection.as_solana().map_or(0, SolanaConnection::count_shared_fallbacks),
             )),
             connection,
+            ownership,
             first_subscription: Mutex::new(Some(first_subscription)),
             report: Mutex::default(),
             start_slot_number: AtomicU64::new(0),
@@ -95,8 +98,13 @@ impl LedgerState {
             self.connection.subscribe_blocks(next_slot.load(Ordering::Relaxed))
         };
         self.run_subscription("block", subscribe, |block| {
-            handle_block(next_slot.swap(block.slot + 1, Ordering::Relaxed), block).map(|()| None)
+            handle_block(next_slot.swap(block.slot + 1, Ordering::Relaxed), self.select_owned(block)).map(|()| None)
         })
+    }
+
+    /// Returns the part of `block` that concerns this executor's group.
+    pub fn select_owned(&self, block: Block) -> Block {
+        if self.ownership.owns_all_keys() { block } else { block.select_owned(&self.ownership) }
     }
 
     /// Returns whether the scanner has finished with `slot`.
@@ -108,7 +116,11 @@ impl LedgerState {
     /// blocks have no such stage.
     pub fn follow_confirmed_blocks(&self, mut handle_block: impl FnMut(Block)) -> anyhow::Result<()> {
         while let Some(solana) = self.get_solana() {
-            solana.subscribe_confirmed_blocks().messages.flatten().for_each(&mut handle_block);
+            solana
+                .subscribe_confirmed_blocks()
+                .messages
+                .flatten()
+                .for_each(|block| handle_block(self.select_owned(block)));
             std::thread::sleep(RESUBSCRIBE_DELAY);
         }
         Ok(())

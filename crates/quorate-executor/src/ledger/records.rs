@@ -3,15 +3,13 @@
 use quorate_config::ExecutorConfig;
 use quorate_ledger::Submission;
 use quorate_transaction::{Address, SigningKey, build_record_transaction};
-use quorate_types::{IntentKey, Slot};
+use quorate_types::{GroupId, IntentKey, Slot};
 
 use super::LedgerState;
 
-/// A cluster is one group.
-const GROUP: u32 = 0;
-
 pub struct RecordSigner {
     payer: SigningKey,
+    group: GroupId,
     /// How far a blockhash precedes the pin, so that the transaction expires with the intents of that pin.
     blockhash_offset_slots: Slot,
 }
@@ -19,7 +17,7 @@ pub struct RecordSigner {
 impl RecordSigner {
     pub fn new(config: &ExecutorConfig) -> anyhow::Result<Self> {
         let blockhash_offset_slots = config.settings.max_blockhash_age - config.settings.lifetime_slots;
-        Ok(Self { payer: config.load_record_payer()?, blockhash_offset_slots })
+        Ok(Self { payer: config.load_record_payer()?, group: config.ownership.group, blockhash_offset_slots })
     }
 
     pub fn get_address(&self) -> Address {
@@ -32,7 +30,8 @@ impl RecordSigner {
         let pinned_slot = feed.window.get_newest_slot();
         let state = feed.window.get_newest_state();
         let blockhash = state.get_blockhash(pinned_slot.checked_sub(self.blockhash_offset_slots)?)?;
-        let built = build_record_transaction(&self.payer, GROUP, memo, blockhash).expect("a record's memo is short");
+        let built =
+            build_record_transaction(&self.payer, self.group.0, memo, blockhash).expect("a record's memo is short");
         Some((built.bytes, pinned_slot))
     }
 }

@@ -80,7 +80,7 @@ fn create_link_settings(config: &ExecutorConfig) -> anyhow::Result<LinkSettings>
     let required_values = required_values.into_iter().chain(config.ledger.list_shared_values());
     let ip_and_udp_header_bytes = if config.listen.peer.is_ipv4() { 28 } else { 48 };
     Ok(LinkSettings {
-        cluster_id: config.cluster_id.0,
+        cluster_id: config.get_group_key(),
         own_index: config.get_own_index(),
         secret_key: *config.load_peer_key()?.expose_secret(),
         public_keys: config.executors.iter().map(|member| member.peer_public_key.0).collect(),

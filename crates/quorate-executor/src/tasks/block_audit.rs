@@ -161,7 +161,9 @@ impl Tasks {
                 Some(solana) => solana.subscribe_skipped_blocks(first_slot)?.messages,
                 None => ledger.get_connection().subscribe_blocks(first_slot)?.messages,
             };
-            Ok(Box::new(blocks.map(|block| block.map(|block| (block.slot, self.list_foreign_signatures(&block))))))
+            Ok(Box::new(blocks.map(|block| {
+                block.map(|block| (block.slot, self.list_foreign_signatures(&ledger.select_owned(block))))
+            })))
         };
         let audit = BlockAudit { skipped_blocks: &self.skipped_blocks, alarms, subscribe_blocks: &subscribe_blocks };
         let mut failure_count = 0;

@@ -29,7 +29,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let keypairs = arguments.fee_payer.iter().map(|path| Keypair::load(KeyAlgorithm::Ed25519, path));
         plan.fee_payers = keypairs.collect::<Result<_, _>>()?;
     }
-    for executor in &mut plan.executors {
+    for executor in plan.iter_executors_mut() {
         if let LedgerConfig::Solana(solana) = &mut executor.ledger {
             solana.forget_ids |= arguments.forget_ids;
         }
@@ -38,23 +38,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_summary(
-    ClusterPlan { topology, tokens, .. }: &ClusterPlan,
-    cluster: &InitializedCluster,
-) -> anyhow::Result<()> {
+fn print_summary(ClusterPlan { groups, tokens, .. }: &ClusterPlan, cluster: &InitializedCluster) -> anyhow::Result<()> {
     let InitializedCluster { layout, cluster_id, default_fee_payer, configs, .. } = cluster;
-    print_line(format_args!(
-        "Created cluster {cluster_id}: {} executors, quorum {}.",
-        configs.len(),
-        topology.get_quorum_size()
-    ))?;
+    let size = match &groups[..] {
+        [group] => format!(", quorum {}", group.topology.get_quorum_size()),
+        _ => format!(" in {} groups", groups.len()),
+    };
+    print_line(format_args!("Created cluster {cluster_id}: {} executors{size}.", configs.len()))?;
     print_line(format_args!("Default fee payer: {default_fee_payer}"))?;
     print_line(format_args!("Record payer: {}; on Solana, fund it with 0.1 SOL", configs[0].record_payer.address))?;
-    for (index, region) in topology.get_region_names().enumerate() {
-        let floor_ms = topology.compute_floor_ms(index, topology.get_all_executors()).unwrap_or(f64::INFINITY);
+    for (index, region) in groups[0].topology.get_region_names().enumerate() {
+        let topologies = groups.iter().map(|group| &group.topology);
+        let floors_ms =
+            topologies.filter_map(|topology| topology.compute_floor_ms(index, topology.get_all_executors()));
+        let floor_ms = floors_ms.fold(0.0, f64::max);
         print_line(format_args!("Latency floor from {region}: {floor_ms:.2} ms"))?;
     }
-    for (config, member) in configs.iter().zip(&configs[0].executors) {
+    for (config, member) in configs.iter().zip(configs[0].document.iter_members()) {
         print_line(format_args!("\n{} ({})", config.name, member.api_url))?;
         let formatted_path = layout.get_data_directory(&config.name);
         if formatted_path == config.data_dir {

@@ -108,7 +108,7 @@ impl ClusterDirectory {
         plan.limits = options.limits.clone();
         if let Some(validator) = &options.validator {
             let ledger = validator.update_config(None, network.ledger_rpc_address, &options.settings);
-            plan.executors.iter_mut().for_each(|executor| executor.ledger = ledger.clone());
+            plan.iter_executors_mut().for_each(|executor| executor.ledger = ledger.clone());
             plan.limits.allowed_programs = SolanaConfig::list_default_programs();
         }
         let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
