@@ -1,6 +1,8 @@
 //! What one token holds open does not stop the others, and never the emergency stop.
 
 use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +17,7 @@ use quorate_config::{Scope, Token};
 use quorate_types::IntentKey;
 use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -30,6 +33,19 @@ async fn open_connection(fixture: &Fixture, token: &Token) -> (TcpStream, String
     let mut response = vec![0; 1_024];
     let length = socket.read(&mut response).await.unwrap();
     (socket, String::from_utf8_lossy(&response[..length]).into_owned())
+}
+
+/// Limits the kernel's receive buffer at the server's end of a connection, because it can otherwise grow to a whole
+/// HTTP/2 window that the server has not read. Returns false until the server has accepted the connection.
+fn limit_receive_buffer(client_address: SocketAddr) -> bool {
+    std::fs::read_dir("/proc/self/fd").unwrap().any(|entry| {
+        let descriptor = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+        // SAFETY: getpeername fails without an effect if another thread has closed the descriptor.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let socket = SockRef::from(&descriptor);
+        socket.peer_addr().is_ok_and(|address| address.as_socket() == Some(client_address))
+            && socket.set_recv_buffer_size(128 << 10).is_ok()
+    })
 }
 
 #[tokio::test]
@@ -85,6 +101,7 @@ async fn only_a_few_connections_of_a_token_buffer_a_window_of_input_while_their_
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_send_buffer_size(64 << 10).unwrap();
         let socket = socket.connect(fixture.address).await.unwrap();
+        wait_until(async || limit_receive_buffer(socket.local_addr().unwrap())).await;
         let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
         tokio::spawn(connection);
         let request =
@@ -108,14 +125,14 @@ async fn only_a_few_connections_of_a_token_buffer_a_window_of_input_while_their_
         });
     }
     let list_counts = || byte_counts.iter().map(|count| count.load(Relaxed)).collect::<Vec<_>>();
+    let count_full_buffers = || list_counts().into_iter().filter(|&count| count >= HTTP2_WINDOW_BYTES as usize).count();
+    wait_until(async || count_full_buffers() >= 8).await;
     wait_until(async || {
         let previous_counts = list_counts();
         tokio::time::sleep(Duration::from_millis(500)).await;
         list_counts() == previous_counts
     })
     .await;
-    // The kernel's socket buffers hold a part of what the others have sent.
-    let full_count = list_counts().into_iter().filter(|&count| count >= HTTP2_WINDOW_BYTES as usize).count();
-    assert_eq!(full_count, 8, "byte_counts={:?}", list_counts());
+    assert_eq!(count_full_buffers(), 8, "byte_counts={:?}", list_counts());
     assert_eq!(fixture.submit(&create_intent("other")).await.0, 200);
 }
