@@ -3,6 +3,7 @@
 mod allocator;
 mod commands;
 mod descriptors;
+mod first_start;
 pub mod reports;
 
 use std::process::ExitCode;

@@ -44,6 +44,7 @@ pub struct Deployment {
     pub directory: TempDir,
     /// The binary that an executor's next start runs.
     pub installed_binary: PathBuf,
+    pub executor_options: String,
     pub operator_binary: PathBuf,
     /// Keeps other tests off the ports while an executor restarts.
     ports: PortAllocator,
@@ -75,11 +76,32 @@ impl Deployment {
 
     /// `last_address` moves the last executor from 127.0.0.1. With another IP address, its API has no TLS.
     pub async fn start_with(last_address: Option<&str>) -> Self {
+        let mut deployment = Self::create(last_address).await;
+        for (index, name) in EXECUTOR_NAMES.into_iter().enumerate() {
+            deployment.copy_configuration(index);
+            let formatted_directory = deployment.get_path(&format!("cluster/data/{name}"));
+            fs::rename(formatted_directory, deployment.get_data_directory(index)).unwrap();
+            deployment.start_executor(index);
+        }
+        deployment.wait_until_healthy().await;
+        deployment
+    }
+
+    /// Runs `quorate init` and starts the ledger.
+    pub async fn create(last_address: Option<&str>) -> Self {
         let (_permit, directory) = (ClusterPermit::acquire().await, tempfile::tempdir().unwrap());
         let (ports, executors) = (PortAllocator::new(directory.path()), Default::default());
         let (installed_binary, operator_binary) = (BINARY.into(), BINARY.into());
-        let mut deployment =
-            Self { executors, ledger: None, directory, installed_binary, operator_binary, ports, _permit };
+        let mut deployment = Self {
+            executors,
+            ledger: None,
+            directory,
+            installed_binary,
+            executor_options: String::new(),
+            operator_binary,
+            ports,
+            _permit,
+        };
         let data_root = deployment.get_path("var");
         let mut take_port = || deployment.ports.allocate_address().unwrap().port();
         let [submission, feed] = [(); 2].map(|()| format!("127.0.0.1:{}", take_port()));
@@ -109,13 +131,6 @@ impl Deployment {
         );
         deployment.ledger = Some(deployment.spawn_process(BINARY.as_ref(), "ledger", &arguments));
         fs::create_dir(deployment.get_path("var")).unwrap();
-        for (index, name) in EXECUTOR_NAMES.into_iter().enumerate() {
-            deployment.copy_configuration(index);
-            let formatted_directory = deployment.get_path(&format!("cluster/data/{name}"));
-            fs::rename(formatted_directory, deployment.get_data_directory(index)).unwrap();
-            deployment.start_executor(index);
-        }
-        deployment.wait_until_healthy().await;
         deployment
     }
 
@@ -167,7 +182,7 @@ impl Deployment {
 
     pub fn start_executor(&mut self, index: usize) {
         let name = EXECUTOR_NAMES[index];
-        let arguments = format!("executor --config etc/{name}/executor.toml");
+        let arguments = format!("executor --config etc/{name}/executor.toml {}", self.executor_options);
         self.executors[index] = Some(self.spawn_process(&self.installed_binary, name, &arguments));
     }
 

@@ -4,6 +4,7 @@
 //! `QUORATE_PREVIOUS_BINARY` (this build) the release from which the upgrade starts.
 
 mod bot;
+mod containers;
 mod deployment;
 mod procedures;
 mod upgrades;
