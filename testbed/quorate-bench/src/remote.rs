@@ -85,7 +85,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
         workload: &workload,
         client_configs,
         bot_tokens: Vec::new(),
-        direct_addresses: None,
+        local_addresses: None,
         protocol: arguments.protocol,
         clock,
     })?;
@@ -94,7 +94,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
     let origin_us = start_at_us + convert_seconds_to_us(workload.warmup_s);
     let grid = SlotGrid { slot_us: Settings::default().slot_ms as i64 * 1000, boundary_us: boundary_us - origin_us };
     let plan = DrainPlan {
-        reread_windows: RereadWindow::list_for_faults(&workload, origin_us),
+        reread_windows: RereadWindow::list_for_faults(&workload, origin_us)?,
         reread_sample_size: usize::MAX,
         reread_timeout: Duration::from_secs(arguments.reread_s),
         resend_timeout: RESEND_TIMEOUT,
@@ -179,9 +179,10 @@ pub fn run_check(arguments: &CheckArguments) -> anyhow::Result<ExitCode> {
 fn print_history(path: &Path) -> anyhow::Result<()> {
     let reader = HistoryReader::open(path)?;
     let (header, mut output) = (reader.header.clone(), std::io::BufWriter::new(std::io::stdout().lock()));
+    let (groups, partition_map) = (header.workload.to_groups()?, header.workload.to_partition_map());
     for record in reader {
         if let Record::Attempt(attempt) = record? {
-            writeln!(output, "{}", header.format_attempt(&attempt))?;
+            writeln!(output, "{}", header.format_attempt(&attempt, &groups, &partition_map))?;
         }
     }
     Ok(output.flush()?)

@@ -1,8 +1,8 @@
-//! A fault whose names are resolved against a topology.
+//! A fault whose names are resolved for one group.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use quorate_config::Topology;
 use quorate_types::ExecutorSet;
 use rand::Rng;
@@ -10,14 +10,17 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::fault::{Fault, FaultKind};
+use crate::groups::{ExecutorNumbers, Groups};
 
 /// Identifies one application of a fault to one cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FaultId(pub u64);
 
+/// The part of a fault that hits one group. All parts have the same `id`.
 #[derive(Clone, Debug)]
 pub struct ActiveFault {
     pub id: FaultId,
+    pub group_index: usize,
     pub fault: Fault,
     /// The targets that are not healed yet. A fault of the ledger has all executors.
     pub executors: ExecutorSet,
@@ -29,18 +32,34 @@ pub struct ActiveFault {
 }
 
 impl ActiveFault {
-    pub fn resolve(topology: &Topology, fault: &Fault, id: FaultId) -> Result<Self> {
-        let executors = if fault.kind.has_targets() {
-            resolve_names(topology, "targets", &fault.targets)?
-        } else {
-            topology.get_all_executors()
+    /// Returns one part for each group that has a target.
+    pub fn resolve(groups: &Groups, fault: &Fault, id: FaultId) -> Result<Vec<Self>> {
+        let targets = match fault.kind.has_targets() {
+            true => groups.resolve_names("targets", &fault.targets)?,
+            false => groups.list_all_executors(),
         };
         let peers = match &fault.kind {
-            FaultKind::LinkPartition { peers } | FaultKind::Clone { peers } => resolve_names(topology, "peers", peers)?,
-            _ => ExecutorSet::EMPTY,
+            FaultKind::LinkPartition { peers } | FaultKind::Clone { peers } => groups.resolve_names("peers", peers)?,
+            _ => ExecutorNumbers::new(),
         };
         let rotates_at = matches!(fault.kind, FaultKind::RotatingPartition { .. }).then(Instant::now);
-        Ok(Self { id, fault: fault.clone(), executors, peers, rotates_at })
+        let create_part = |group_index| {
+            let [executors, peers] = [&targets, &peers].map(|numbers| groups.select_members(group_index, numbers));
+            (!executors.is_empty()).then(|| Self {
+                id,
+                group_index,
+                fault: fault.clone(),
+                executors,
+                peers,
+                rotates_at,
+            })
+        };
+        let parts = Vec::from_iter((0..groups.get_topologies().len()).filter_map(create_part));
+        ensure!(
+            peers.is_empty() || parts.is_empty() || parts.iter().any(|part| !part.peers.is_empty()),
+            "fault {fault} has no peer in the group of a target"
+        );
+        Ok(parts)
     }
 
     /// Draws the next side of a `rotating_partition` if its period has ended. Returns whether it did.
@@ -57,19 +76,12 @@ impl ActiveFault {
     }
 }
 
-/// Checks that `fault` names only executors and regions of `topology`, and returns the executors that it hits.
-pub fn check_fault(topology: &Topology, fault: &Fault) -> Result<ExecutorSet> {
-    Ok(ActiveFault::resolve(topology, fault, FaultId::default())?.executors)
+/// Returns the executors that any of `faults` hits.
+pub fn list_targets<'a>(groups: &Groups, faults: impl IntoIterator<Item = &'a ActiveFault>) -> ExecutorNumbers {
+    faults.into_iter().flat_map(|active| groups.to_numbers(active.group_index, active.executors)).collect()
 }
 
-/// `key` names the list in the error.
-pub fn resolve_names(topology: &Topology, key: &str, names: &[String]) -> Result<ExecutorSet> {
-    names.iter().try_fold(ExecutorSet::EMPTY, |executors, name| {
-        let named = topology.find_executors(name).with_context(|| {
-            let executor_names = topology.get_executor_names().iter().map(String::as_str);
-            let expected: Vec<_> = executor_names.chain(topology.get_region_names()).collect();
-            format!("unknown executor or region: {key}={name:?}, expected one of {}", expected.join(", "))
-        })?;
-        Ok(executors | named)
-    })
+/// Checks the names in `fault`, and returns the executors that it hits.
+pub fn check_fault(groups: &Groups, fault: &Fault) -> Result<ExecutorNumbers> {
+    Ok(list_targets(groups, &ActiveFault::resolve(groups, fault, FaultId::default())?))
 }

@@ -5,6 +5,7 @@ mod cluster;
 pub mod dev;
 pub mod emulator;
 mod fault;
+mod groups;
 mod network;
 mod node_proxy;
 mod permit;
@@ -18,6 +19,7 @@ pub use cluster::{
     LocalCluster, PlannedLoad, ProcessRole, ProcessUsage, ValidatorOptions,
 };
 pub use fault::{Fault, FaultKind, ScheduledFault};
+pub use groups::{ExecutorNumber, ExecutorNumbers, Groups};
 pub use network::NetworkCounters;
 pub use node_proxy::NodeFault;
 pub use permit::ClusterPermit;

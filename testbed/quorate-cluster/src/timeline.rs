@@ -1,11 +1,11 @@
 //! The record of what happened to a cluster, and when.
 
 use quorate_ledger::get_unix_time_ns;
-use quorate_types::ExecutorIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::active_fault::FaultId;
 use crate::fault::Fault;
+use crate::groups::ExecutorNumber;
 
 /// The event took effect at some instant between its two times, which are Unix times.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,17 +21,17 @@ pub enum TimelineEventKind {
     Applied {
         id: FaultId,
         fault: Fault,
-        executors: Vec<ExecutorIndex>,
+        executors: Vec<ExecutorNumber>,
     },
     /// Healing some of a fault's targets undoes it for those `executors` only.
     Undone {
         id: FaultId,
         fault: Fault,
-        executors: Vec<ExecutorIndex>,
+        executors: Vec<ExecutorNumber>,
     },
     /// The copy for a rollback. The executor was stopped between the event's two times.
     SnapshotTaken {
-        executor: ExecutorIndex,
+        executor: ExecutorNumber,
     },
     /// `process` is an executor's name, `ledger` or `emulator`.
     Started {

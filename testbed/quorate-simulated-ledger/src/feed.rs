@@ -16,12 +16,13 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::ledger::LedgerView;
-use crate::pipeline::publisher::{Publication, encode_block, encode_update};
+use crate::pipeline::publisher::{Publication, Selection, encode_block, encode_update};
 
-const MAX_SUBSCRIBER_COUNT: usize = 256;
+/// Each executor has two subscriptions.
+const MAX_SUBSCRIBER_COUNT: usize = 2048;
 /// The updates of this many slots have under half the bytes of a snapshot.
 const MAX_RESUMED_SLOT_COUNT: Slot = 200;
-const MAX_REQUEST_BYTES: usize = 64;
+const MAX_REQUEST_BYTES: usize = 1024;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -65,23 +66,21 @@ impl FeedServer {
         let request = timeout(REQUEST_TIMEOUT, read_request(&mut stream)).await??;
         let hello = Hello { newest_slot: self.view.updates.borrow().slot, ..self.view.hello };
         timeout(WRITE_TIMEOUT, stream.write_all(&FeedFrame::Hello(hello).encode())).await??;
-        let load_frame =
-            |view: &LedgerView, slot| Ok(encode_update(view.market.get_update(slot), view.history.read_time_ms(slot)?));
         match request {
             FeedFrame::ResumeState { known_slot }
                 if hello.newest_slot.checked_sub(known_slot).is_some_and(|count| count <= MAX_RESUMED_SLOT_COUNT) =>
             {
-                self.stream_frames(stream, known_slot + 1, self.view.updates.clone(), load_frame, 1).await
+                self.stream_updates(stream, known_slot + 1).await
             }
             FeedFrame::SubscribeState | FeedFrame::ResumeState { .. } => {
                 let (slot, frame) = self.get_snapshot().await?;
                 timeout(WRITE_TIMEOUT, stream.write_all(&frame)).await??;
                 drop(frame);
-                self.stream_frames(stream, slot + 1, self.view.updates.clone(), load_frame, 1).await
+                self.stream_updates(stream, slot + 1).await
             }
-            FeedFrame::SubscribeBlocks { from_slot } => {
-                self.stream_frames(stream, from_slot, self.view.blocks.clone(), load_block_frame, BLOCK_PART_COUNT)
-                    .await
+            FeedFrame::SubscribeBlocks { from_slot } => self.stream_blocks(stream, from_slot, None).await,
+            FeedFrame::SubscribeOwnedBlocks { from_slot, ownership } => {
+                self.stream_blocks(stream, from_slot, Some(ownership)).await
             }
             _ => bail!("expected a subscription request"),
         }
@@ -99,6 +98,16 @@ impl FeedServer {
         Ok(cached.insert((slot, frame)).clone())
     }
 
+    async fn stream_updates(&self, stream: TcpStream, from_slot: Slot) -> Result<()> {
+        self.stream_frames(stream, from_slot, self.view.updates.clone(), &None, load_update_frame, 1).await
+    }
+
+    async fn stream_blocks(&self, stream: TcpStream, from_slot: Slot, selection: Selection) -> Result<()> {
+        let selection = self.view.selections.add_selection(selection);
+        self.stream_frames(stream, from_slot, self.view.blocks.clone(), &selection, load_block_frame, BLOCK_PART_COUNT)
+            .await
+    }
+
     /// Sends the frame of `from_slot` and of every later slot, until the subscriber disconnects. The newest slot's
     /// frame is paced in up to `part_count` parts.
     async fn stream_frames(
@@ -106,19 +115,20 @@ impl FeedServer {
         mut stream: TcpStream,
         from_slot: Slot,
         mut publications: watch::Receiver<Publication>,
-        load_frame: fn(&LedgerView, Slot) -> Result<Bytes>,
+        selection: &Selection,
+        load_frame: fn(&LedgerView, Slot, &Selection) -> Result<Bytes>,
         part_count: usize,
     ) -> Result<()> {
         for slot in from_slot..Slot::MAX {
-            let newest = tokio::select! {
-                newest = publications.wait_for(|newest| newest.slot >= slot) => newest?.clone(),
+            let published_frame = tokio::select! {
+                newest = publications.wait_for(|newest| newest.slot >= slot) => newest?.find_frame(slot, selection),
                 _ = stream.read_u8() => break,
             };
-            let (frame, part_count) = match newest.frame.filter(|_| newest.slot == slot) {
+            let (frame, part_count) = match published_frame {
                 Some(frame) => (frame, part_count),
                 None => {
-                    let view = self.view.clone();
-                    (spawn_blocking(move || load_frame(&view, slot)).await??, 1)
+                    let (view, selection) = (self.view.clone(), selection.clone());
+                    (spawn_blocking(move || load_frame(&view, slot, &selection)).await??, 1)
                 }
             };
             for (index, part) in frame.chunks(frame.len().div_ceil(part_count).max(MIN_PART_BYTES)).enumerate() {
@@ -137,12 +147,16 @@ fn load_snapshot_frame(view: &LedgerView, slot: Slot) -> Result<Bytes> {
     Ok(FeedFrame::Snapshot(snapshot).encode().into())
 }
 
-fn load_block_frame(view: &LedgerView, slot: Slot) -> Result<Bytes> {
+fn load_update_frame(view: &LedgerView, slot: Slot, _: &Selection) -> Result<Bytes> {
+    Ok(encode_update(view.market.get_update(slot), view.history.read_time_ms(slot)?))
+}
+
+fn load_block_frame(view: &LedgerView, slot: Slot, selection: &Selection) -> Result<Bytes> {
     let mut block = Block { time_ms: view.history.read_time_ms(slot)?, ..Block::new(slot, Vec::new()) };
     for landed in view.history.read_block(slot)? {
         landed.arrival.add_to_block(&mut block);
     }
-    Ok(encode_block(&view.genesis.chain, block))
+    Ok(encode_block(&view.genesis.chain, &block, selection))
 }
 
 async fn read_request(stream: &mut TcpStream) -> Result<FeedFrame> {

@@ -20,7 +20,7 @@ use tokio::sync::{Notify, watch};
 use crate::pipeline::block_times::BlockTimes;
 use crate::pipeline::body_writer::run_body_writer;
 use crate::pipeline::committer::{AbandonedBlock, Committer, VerdictCounts};
-use crate::pipeline::publisher::{Publication, Publisher};
+use crate::pipeline::publisher::{Publication, Publisher, Selections};
 use crate::pipeline::receiver::{Receiver, answer_request};
 use crate::pipeline::verifier::{VerifiedDigests, run_verifier};
 use crate::pipeline::{BatchSender, MAX_QUEUED_BATCH_COUNT};
@@ -43,6 +43,7 @@ pub(crate) struct LedgerView {
     pub history: Arc<History>,
     pub updates: watch::Receiver<Publication>,
     pub blocks: watch::Receiver<Publication>,
+    pub selections: Arc<Selections>,
 }
 
 /// A running ledger. Dropping it stops it.
@@ -102,8 +103,9 @@ impl Ledger {
             history: history.clone(),
             index,
             newest_slot: newest_slot.clone(),
-            updates: watch::Sender::new(Publication { slot, frame: None }),
-            blocks: watch::Sender::new(Publication { slot: genesis.chain.get_final_height(slot), frame: None }),
+            updates: watch::Sender::new(Publication::from_slot(slot)),
+            blocks: watch::Sender::new(Publication::from_slot(genesis.chain.get_final_height(slot))),
+            selections: Arc::default(),
         };
         let identity = genesis.to_identity(history.get_index().read_entry(0)?.ended_at_ns);
         let hello = Hello {
@@ -122,6 +124,7 @@ impl Ledger {
             history: history.clone(),
             updates: publisher.updates.subscribe(),
             blocks: publisher.blocks.subscribe(),
+            selections: publisher.selections.clone(),
         });
         let committer = Committer {
             chain: genesis.chain,

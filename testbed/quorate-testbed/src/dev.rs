@@ -23,6 +23,9 @@ pub struct Arguments {
     /// A built-in topology's name, or a topology file [default: that of the existing cluster, or global]
     #[arg(long, value_name = "NAME_OR_FILE")]
     topology: Option<String>,
+    /// The number of groups, each with the topology's executors [default: that of the existing cluster, or 1]
+    #[arg(long, value_name = "N")]
+    group_count: Option<usize>,
     /// Runs the executors from this binary, for example one with custom strategies.
     #[arg(long, value_name = "FILE")]
     executor_binary: Option<PathBuf>,
@@ -53,11 +56,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let topology = match (arguments.topology.as_deref(), dev::find_topology(&arguments.data_dir)?) {
+    let (existing_topology, existing_group_count) = dev::find_topology(&arguments.data_dir)?.unzip();
+    let topology = match (arguments.topology.as_deref(), existing_topology) {
         (None, Some(existing)) => existing,
         (name, _) => Topology::resolve(name.unwrap_or(DEFAULT_TOPOLOGY), Path::new("."))?,
     };
     let mut options = ClusterOptions::new(&arguments.data_dir, topology);
+    options.set_group_count(arguments.group_count.or(existing_group_count).unwrap_or(1));
     if let Some(program) = arguments.validator_binary {
         anyhow::ensure!(arguments.ledger == LedgerKind::Solana, "--validator-binary needs --ledger solana");
         options.validator = Some(ValidatorOptions { program, watched_accounts: arguments.watch_account });

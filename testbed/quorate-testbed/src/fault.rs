@@ -23,7 +23,7 @@ pub struct Arguments {
     /// The fault. `snapshot` is none: it takes the copy that a later rollback restores.
     #[arg(value_parser = PossibleValuesParser::new(FaultKind::NAMES.into_iter().chain(NodeFault::NAMES).chain([SNAPSHOT])))]
     kind: String,
-    /// Executor names. A region name stands for all of its executors.
+    /// Executor names. A region stands for its executors in every group, and a group such as g1 for all of its own.
     #[arg(value_name = "TARGET")]
     targets: Vec<String>,
     /// For feed_lag, delay, slow_disk, ledger_delay, node_delay and node_trail.

@@ -18,9 +18,12 @@ pub fn connect_ledger(config: &ExecutorConfig) -> anyhow::Result<Box<dyn LedgerC
             let round_trip_us = 2 * (config.topology.get_ledger_delay_ms(own_index) * 1000.0) as u64;
             let slot_duration = Duration::from_millis(config.settings.slot_ms);
             let mtu_bytes = ledger.mtu_bytes.unwrap_or(0);
+            // The ledger records this byte with each submission, and takes its largest value for JSON-RPC.
+            let earlier_members = config.document.iter_members().take_while(|member| member.name != config.name);
+            let sender_index = (earlier_members.count() % usize::from(u8::MAX)) as u8;
             let connection =
-                SimulatedConnection::connect(addresses, own_index as u8, round_trip_us, slot_duration, mtu_bytes);
-            Ok(Box::new(connection.context("cannot open the ledger socket")?))
+                SimulatedConnection::connect(addresses, sender_index, round_trip_us, slot_duration, mtu_bytes);
+            Ok(Box::new(connection.context("cannot open the ledger socket")?.with_ownership(config.ownership.clone())))
         }
         LedgerConfig::Solana(solana) => {
             let connection = SolanaConnection::connect(create_solana_settings(config, solana)?);

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use quorate_transaction::SlotWindow;
-use quorate_types::Slot;
+use quorate_types::{Ownership, Slot};
 
 use super::deadline_send::is_send_atomic;
 use super::delay_estimator::DelayEstimator;
@@ -55,6 +55,7 @@ pub struct SimulatedConnection {
     /// The newest state of any subscription. The next one continues it, because a snapshot takes longer than a window.
     window: Arc<Mutex<Option<SlotWindow>>>,
     finality_slots: AtomicU64,
+    ownership: Ownership,
 }
 
 impl SimulatedConnection {
@@ -91,7 +92,13 @@ impl SimulatedConnection {
             link: Mutex::new(link),
             window: Arc::default(),
             finality_slots: AtomicU64::new(0),
+            ownership: Ownership::default(),
         })
+    }
+
+    /// Limits the blocks to the part that the group of `ownership` follows.
+    pub fn with_ownership(self, ownership: Ownership) -> Self {
+        Self { ownership, ..self }
     }
 
     fn convert_to_us(&self, time: Instant) -> u64 {
@@ -195,7 +202,7 @@ impl ChainFeed for SimulatedConnection {
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        let stream = self.ledger.subscribe_blocks(from_slot, self.feed_timeout)?;
+        let stream = self.ledger.subscribe_owned_blocks(from_slot, &self.ownership, self.feed_timeout)?;
         // This ledger is one process, so it never lags behind a block that an executor has followed.
         let (newest_slot, followed_slot) = (stream.hello.newest_slot, from_slot.saturating_sub(1));
         if newest_slot < followed_slot {

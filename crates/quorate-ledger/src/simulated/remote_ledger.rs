@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use quorate_transaction::MAX_TRANSACTION_BYTES;
-use quorate_types::Slot;
+use quorate_types::{Ownership, Slot};
 
 use super::deadline_send::{SendStatus, send_before_deadline};
 use super::socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
@@ -251,7 +251,17 @@ impl RemoteLedger {
 
     /// Yields the block of `from_slot` and of every later slot. Blocks before the ledger's first slot are empty.
     pub fn subscribe_blocks(&self, from_slot: Slot, timeout: Duration) -> io::Result<FeedStream<Block>> {
-        subscription::subscribe_blocks(self.addresses.feed, from_slot, timeout)
+        self.subscribe_owned_blocks(from_slot, &Ownership::default(), timeout)
+    }
+
+    /// Like [`RemoteLedger::subscribe_blocks`], but the ledger sends only [`Block::select_owned`] of each block.
+    pub fn subscribe_owned_blocks(
+        &self,
+        from_slot: Slot,
+        ownership: &Ownership,
+        timeout: Duration,
+    ) -> io::Result<FeedStream<Block>> {
+        subscription::subscribe_blocks(self.addresses.feed, from_slot, ownership, timeout)
     }
 }
 

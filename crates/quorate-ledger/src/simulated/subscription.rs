@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use quorate_transaction::{SlotUpdate, Snapshot};
-use quorate_types::Slot;
+use quorate_types::{Ownership, Slot};
 
 use super::wire::{FeedFrame, Hello, MAX_FRAME_BYTES, read_frame};
 use crate::Block;
@@ -91,10 +91,15 @@ pub(crate) fn subscribe_state(
 pub(crate) fn subscribe_blocks(
     address: SocketAddr,
     from_slot: Slot,
+    ownership: &Ownership,
     timeout: Duration,
 ) -> io::Result<FeedStream<Block>> {
     let mut expected_slot = from_slot;
-    subscribe_frames(address, timeout, &FeedFrame::SubscribeBlocks { from_slot }, move |frame| {
+    let request = match ownership.owns_all_keys() {
+        true => FeedFrame::SubscribeBlocks { from_slot },
+        false => FeedFrame::SubscribeOwnedBlocks { from_slot, ownership: Box::new(ownership.clone()) },
+    };
+    subscribe_frames(address, timeout, &request, move |frame| {
         let FeedFrame::Block(block) = frame else {
             return Err(create_protocol_error("block subscription: expected a block frame"));
         };

@@ -1,5 +1,6 @@
 //! Drives `quorate dev`, `fault` and `heal` as a user does.
 
+mod groups;
 mod migration;
 
 use std::fs::File;

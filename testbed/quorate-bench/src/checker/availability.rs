@@ -23,7 +23,7 @@ const INTER_REGION_BYTES_PER_INTENT: f64 = 1000.0;
 /// The last slot with wrong prices is the bots' pin until the next one has been published and has reached them.
 const CORRUPT_PIN_SLOT_COUNT: i64 = 2;
 
-/// The faults and recoveries of a run, each with the interval in which it can affect a trigger.
+/// The faults and recoveries of one group, each with the interval in which it can affect a trigger.
 pub(crate) struct Availability<'a> {
     workload: &'a Workload,
     effects: Vec<(Interval, ResolvedFault)>,
@@ -71,7 +71,8 @@ impl<'a> Availability<'a> {
         let [start_s, end_s] =
             [interval.start_us, interval.end_us].map(|time_us| (time_us - self.origin_us) as f64 / 1e6);
         let rate = compute_burst_rate_between(self.workload, self.slot_us, start_s..=end_s);
-        rate * INTER_REGION_BYTES_PER_INTENT * 8.0 / 1e6 / self.workload.topology.get_executor_count() as f64
+        let executor_count = self.workload.group_count * self.workload.topology.get_executor_count();
+        rate * INTER_REGION_BYTES_PER_INTENT * 8.0 / 1e6 / executor_count as f64
     }
 
     fn is_disabling(&self, fault: &ResolvedFault) -> bool {

@@ -2,6 +2,7 @@
 
 use crate::load::clock::convert_ms_to_us;
 use quorate_cluster::FaultKind;
+use quorate_types::ExecutorIndex;
 
 use crate::checker::evidence::{Arrival, Verdict};
 use crate::checker::timeline::{FaultIndex, Interval};
@@ -37,6 +38,8 @@ pub(crate) enum Timeliness {
 pub(crate) struct SentCopy<'a> {
     pub index: &'a FaultIndex,
     pub arrival: &'a Arrival,
+    /// The sender's index in its group.
+    pub sender: ExecutorIndex,
     pub link_delay_us: i64,
     /// The earliest time at which a client sent a request that gives these bytes.
     pub requested_at_us: i64,
@@ -90,13 +93,16 @@ impl SentCopy<'_> {
         }
         let latest_send_us = self.get_latest_send_us();
         let sent_at_us = latest_send_us - self.find_injected_delay_us();
-        let (sender, lateness_us) = (usize::from(self.arrival.sender), sent_at_us - self.deadline_us);
+        let lateness_us = sent_at_us - self.deadline_us;
         let call = Interval { start_us: sent_at_us - i64::from(self.arrival.send_stall_us), end_us: sent_at_us };
         if self.is_in_time(call.start_us) && call.start_us >= self.requested_at_us {
             return Timeliness::Stalled { call, lateness_us };
         }
-        let mut pauses =
-            self.index.faults.iter().filter(|fault| fault.kind == FaultKind::Pause && fault.targets.contains(sender));
+        let mut pauses = self
+            .index
+            .faults
+            .iter()
+            .filter(|fault| fault.kind == FaultKind::Pause && fault.targets.contains(self.sender));
         let interrupting_pause = pauses.find(|pause| {
             let resume = Interval { start_us: pause.certain.end_us, end_us: pause.possible.end_us + RESUME_MARGIN_US };
             let send = Interval { start_us: sent_at_us, end_us: latest_send_us + LATE_SEND_MARGIN_US };

@@ -26,7 +26,7 @@ pub struct Arrival {
     pub time_us: i64,
     /// The time from the start of the sender's system call to the start of the link, or zero if it is short or unknown.
     pub send_stall_us: u32,
-    /// An executor index.
+    /// An executor number.
     pub sender: u8,
     pub verdict: Verdict,
     pub slot: Slot,

@@ -1,9 +1,9 @@
 //! Checks every promise for one intent.
 
-use quorate_cluster::FaultKind;
+use quorate_cluster::{FaultKind, Groups};
 use quorate_config::Topology;
 use quorate_transaction::SlotState;
-use quorate_types::IntentKey;
+use quorate_types::{ExecutorIndex, IntentKey};
 
 use crate::checker::availability::Availability;
 use crate::checker::certificate::{Delays, PriceSource, Reachability, Submission};
@@ -23,12 +23,19 @@ const CLOCK_READ_TOLERANCE_US: i64 = 100;
 pub(crate) struct RunContext<'a> {
     pub header: &'a Header,
     pub delays: Delays,
-    pub faults: FaultIndex,
-    pub availability: Availability<'a>,
+    pub groups: &'a Groups,
+    /// By group index.
+    pub group_contexts: Vec<GroupContext<'a>>,
     pub expected: &'a ExpectedTransactions,
     /// Whether the histories hold every request that the cluster ever got.
     pub has_all_requests: bool,
     pub clock_tolerance_us: i64,
+}
+
+/// What happened to one group.
+pub(crate) struct GroupContext<'a> {
+    pub faults: FaultIndex,
+    pub availability: Availability<'a>,
 }
 
 impl RunContext<'_> {
@@ -41,6 +48,8 @@ impl RunContext<'_> {
 pub(crate) struct Intent<'a> {
     pub run: &'a RunContext<'a>,
     pub key: IntentKey,
+    /// That of the key's owner.
+    pub group_index: usize,
     pub observations: &'a [Observation],
     pub arrivals: &'a [Arrival],
     /// One slot's true state, with the accounts of every request that pins it. Many intents share it.
@@ -57,6 +66,16 @@ impl Intent<'_> {
         self.check_submissions(verifier, findings);
         self.check_answers_agree(findings);
         self.check_answers_against_ledger(findings);
+    }
+
+    pub fn get_group(&self) -> &GroupContext<'_> {
+        &self.run.group_contexts[self.group_index]
+    }
+
+    /// Returns the sender's index, unless it is in another group.
+    fn find_sender_index(&self, arrival: &Arrival) -> Option<ExecutorIndex> {
+        let (group_index, index) = self.run.groups.split_number(arrival.sender.into());
+        (group_index == self.group_index).then_some(index)
     }
 
     pub fn find_landing(&self) -> Option<&Arrival> {
@@ -90,8 +109,11 @@ impl Intent<'_> {
         findings.add_violation(self.build_violation(kind, detail));
     }
 
-    fn get_executor_name(&self, index: usize) -> &str {
-        self.run.get_topology().get_executor_names().get(index).map_or("no executor", String::as_str)
+    fn get_executor_name(&self, index: ExecutorIndex) -> &str {
+        self.run.groups.get_topologies()[self.group_index]
+            .get_executor_names()
+            .get(index)
+            .map_or("no executor", String::as_str)
     }
 
     fn format_time(&self, time_us: i64) -> String {
@@ -99,7 +121,8 @@ impl Intent<'_> {
     }
 
     fn describe_arrival(&self, arrival: &Arrival) -> String {
-        let (sender, time) = (self.get_executor_name(arrival.sender.into()), self.format_time(arrival.time_us));
+        let sender = self.run.groups.get_executor_name(arrival.sender.into()).expect("senders are validated");
+        let time = self.format_time(arrival.time_us);
         let signature = SignaturePrefix::from_signature(&arrival.signature);
         format!("signature {signature} from {sender} arrived at {time} ({:?}, slot {})", arrival.verdict, arrival.slot)
     }
@@ -215,13 +238,17 @@ impl Intent<'_> {
         is_corrupt: bool,
         verifier: &SignatureVerifier,
     ) -> Option<Violation> {
-        let (sender, content) = (usize::from(arrival.sender), &source.attempt.content);
+        let Some(sender) = self.find_sender_index(arrival) else {
+            let detail = format!("{}; the key belongs to g{}", self.describe_arrival(arrival), self.group_index);
+            return Some(self.build_violation(ViolationKind::NonOwnerSubmission, detail));
+        };
+        let content = &source.attempt.content;
         let submission = Submission {
             sender,
             sent_at_us: arrival.time_us - self.run.delays.ledger_us[sender],
             published_at_us: self.run.expected.get_published_at_us(content.pinned_slot),
         };
-        let reachability = Reachability::new(&self.run.delays, &self.run.faults, submission);
+        let reachability = Reachability::new(&self.run.delays, &self.get_group().faults, submission);
         let has_corruption = reachability.has_fault(|kind| *kind == FaultKind::CorruptInput);
         let prices = match is_corrupt {
             true => PriceSource::Corrupt,
@@ -255,12 +282,14 @@ impl Intent<'_> {
 
     /// The sender may know any one of the requests that give these bytes, so the latest of their deadlines applies.
     fn check_deadline(&self, arrival: &Arrival, source: &Observation, findings: &mut Findings) {
+        let Some(sender) = self.find_sender_index(arrival) else { return };
         let requests = self.get_equal_requests(source);
         let deadline_us = requests.clone().map(Observation::get_latest_deadline_us).max();
         let copy = SentCopy {
-            index: &self.run.faults,
+            index: &self.get_group().faults,
+            sender,
             arrival,
-            link_delay_us: self.run.delays.ledger_us[usize::from(arrival.sender)],
+            link_delay_us: self.run.delays.ledger_us[sender],
             requested_at_us: requests.map(Observation::get_earliest_send_us).min().expect("the source equals itself"),
             deadline_us: deadline_us.expect("the source equals itself") + self.run.clock_tolerance_us,
         };

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use anyhow::ensure;
 use quorate_config::ExecutorConfig;
 use quorate_ledger::{RejectionCause, Verdict as LedgerVerdict};
 use quorate_simulated_ledger::market::Market;
@@ -13,7 +14,7 @@ use crate::checker::caps::FeeCounter;
 use crate::checker::evidence::{Arrival, Verdict};
 use crate::checker::expected::ExpectedTransactions;
 use crate::checker::report::CheckReport;
-use crate::checker::run::{CheckOptions, READER_COUNT, check_arrivals};
+use crate::checker::run::{CheckOptions, READER_COUNT, check_arrivals, read_common_header};
 
 /// Checks the histories against a ledger's records. `config` is any executor's; only its public settings are read.
 pub fn check_ledger(
@@ -21,6 +22,13 @@ pub fn check_ledger(
     ledger_directory: &Path,
     config: &ExecutorConfig,
 ) -> anyhow::Result<CheckReport> {
+    let workload = read_common_header(options.history_paths)?.workload;
+    let (group_count, actual_count) = (workload.group_count, config.document.groups.len());
+    ensure!(
+        config.document.partition_map == workload.to_partition_map(),
+        "the histories assume the even partition map of group_count={group_count}; the cluster has another, with \
+         group_count={actual_count}"
+    );
     let records = LedgerRecords::open(ledger_directory)?;
     let settings = &config.settings;
     let builder = MessageBuilder::new(

@@ -30,7 +30,7 @@ pub use expected::ExpectedTransactions;
 pub(crate) use expected::create_request;
 pub use latency::Percentiles;
 pub use ledger::check_ledger;
-pub use report::{CheckReport, KindReport, RegionReport, SecondReport, compute_mean};
+pub use report::{CheckReport, GroupReport, KindReport, RegionReport, SecondReport, compute_mean};
 pub use run::{CheckOptions, check_arrivals};
 pub use summary::Summary;
 pub use timeline::{AppliedFault, Restart, Timeline};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::load::workload::KindShares;
 use indexmap::IndexMap;
-use quorate_types::{Priority, Slot};
+use quorate_types::{GroupId, Priority, Slot};
 use serde::Serialize;
 
 use crate::checker::caps::PeriodFees;
@@ -62,6 +62,7 @@ pub struct CheckReport {
     pub generator_lag_ms: Percentiles,
     pub late_trigger_count: u64,
     pub regions: IndexMap<String, RegionReport>,
+    pub groups: IndexMap<GroupId, GroupReport>,
     pub kinds: IndexMap<&'static str, KindReport>,
     /// The priorities that any trigger had, the highest first.
     pub priorities: IndexMap<&'static str, KindReport>,
@@ -90,6 +91,15 @@ pub struct RegionReport {
 }
 
 #[derive(Clone, Debug, Serialize)]
+pub struct GroupReport {
+    pub intent_count: u64,
+    pub missed_count: u64,
+    /// The CPU time of its busiest executor, per intent of this group. Only a local run measures it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub executor_cpu_us_per_intent: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
 pub struct KindReport {
     pub intent_count: u64,
     pub missed_count: u64,
@@ -106,7 +116,7 @@ pub struct SecondReport {
     pub missed_with_quorum_count: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
-    /// The floor under the second's faults; `None` if they left no quorum.
+    /// The highest floor of any group under the second's faults; `None` if they left a group no quorum.
     pub floor_ms: Option<f64>,
 }
 
@@ -138,7 +148,9 @@ fn build_seconds(run: &RunContext, table: &SecondsTable, origin_us: i64) -> Vec<
                 missed_with_quorum_count: figures.missed_with_quorum_count,
                 p50_ms: figures.latency.find_percentile_ms(500),
                 p99_ms: figures.latency.find_percentile_ms(990),
-                floor_ms: run.availability.compute_floor_ms(region_index, interval),
+                floor_ms: run.group_contexts.iter().try_fold(0.0, |floor_ms, group| {
+                    Some(group.availability.compute_floor_ms(region_index, interval)?.max(floor_ms))
+                }),
             });
         }
     }
@@ -174,6 +186,9 @@ impl CheckReport {
             intent_count: latency.get_count(),
             missed_count: latency.get_infinite_count(),
             latency_ms: latency.to_percentiles(),
+        };
+        let build_group = |(index, &(intent_count, missed_count)): (u32, &(u64, u64))| {
+            (GroupId(index), GroupReport { intent_count, missed_count, executor_cpu_us_per_intent: None })
         };
         let priorities = Priority::ALL.into_iter().zip(&figures.priority_latencies).rev();
         let priorities = priorities.filter(|(_, latency)| latency.get_count() > 0);
@@ -213,6 +228,7 @@ impl CheckReport {
             generator_lag_ms: figures.generator_lag.to_percentiles(),
             late_trigger_count: figures.late_trigger_count,
             regions: topology.get_region_names().enumerate().map(build_region).collect(),
+            groups: (0..).zip(&figures.group_counts).map(build_group).collect(),
             kinds: KindShares::NAMES.into_iter().zip(figures.kind_latencies.iter().map(build_kind)).collect(),
             priorities: priorities.map(|(priority, latency)| (priority.to_name(), build_kind(latency))).collect(),
             ledger_copies_per_intent: compute_mean(figures.arrival_count as f64, intent_count),

@@ -13,7 +13,7 @@ use crate::checker::certificate::Delays;
 use crate::checker::clock_offset::OffsetModel;
 use crate::checker::evidence::{Arrival, Observation, Verdict};
 use crate::checker::expected::ExpectedTransactions;
-use crate::checker::intent::{Intent, RunContext};
+use crate::checker::intent::{GroupContext, Intent, RunContext};
 use crate::checker::partition::{Partitions, join_by_key};
 use crate::checker::report::CheckReport;
 use crate::checker::signatures::SignatureVerifier;
@@ -44,7 +44,7 @@ pub struct CheckOptions<'a> {
 }
 
 /// Returns the header that all histories share, apart from the region.
-fn read_common_header(history_paths: &[PathBuf]) -> anyhow::Result<Header> {
+pub(crate) fn read_common_header(history_paths: &[PathBuf]) -> anyhow::Result<Header> {
     let mut headers = Vec::<Header>::new();
     for path in history_paths {
         let header = HistoryReader::open(path)?.header;
@@ -126,6 +126,7 @@ pub fn check_arrivals(
 ) -> anyhow::Result<CheckReport> {
     let header = read_common_header(options.history_paths)?;
     let (topology, market) = (&header.workload.topology, expected.get_market());
+    let (groups, partition_map) = (header.workload.to_groups()?, header.workload.to_partition_map());
     let (seed, account_count) = (header.market_seed, header.workload.load.account_count as usize);
     ensure!(
         seed == market.get_seed() && account_count <= market.get_account_count(),
@@ -146,7 +147,7 @@ pub fn check_arrivals(
     let arrival_partitions = Partitions::create(options.temporary_directory, partition_count)?;
     let validate_sender = |arrival: Arrival| {
         ensure!(
-            usize::from(arrival.sender) < topology.get_executor_count(),
+            usize::from(arrival.sender) < groups.get_executor_count(),
             "an arrival has unknown sender={}",
             arrival.sender
         );
@@ -156,7 +157,7 @@ pub fn check_arrivals(
     let convert_dropped = |dropped: DroppedSubmission| Arrival {
         key: dropped.key,
         time_us: (dropped.sent_at_ns / 1000) as i64
-            + delays.ledger_us.get(usize::from(dropped.sender_index)).unwrap_or(&0),
+            + delays.ledger_us[groups.split_number(dropped.sender_index.into()).1],
         send_stall_us: dropped.send_stall_us,
         sender: dropped.sender_index,
         verdict: Verdict::Dropped,
@@ -188,24 +189,29 @@ pub fn check_arrivals(
         start_us: origin_us - convert_seconds_to_us(header.workload.warmup_s),
         end_us: origin_us + convert_seconds_to_us(header.workload.duration_s),
     };
-    let faults = FaultIndex::new(options.timeline, topology, load_interval)?;
+    let create_group_context = |group_index| {
+        let faults = FaultIndex::new(options.timeline, &groups, group_index, load_interval)?;
+        let availability = Availability::new(&header.workload, &faults, origin_us, expected.get_slot_us());
+        Ok(GroupContext { faults, availability })
+    };
     let run = RunContext {
         header: &header,
         delays,
-        availability: Availability::new(&header.workload, &faults, origin_us, expected.get_slot_us()),
-        faults,
+        groups: &groups,
+        group_contexts: (0..header.workload.group_count).map(create_group_context).collect::<anyhow::Result<_>>()?,
         expected,
         has_all_requests: options.has_all_requests && incomplete_history_count == 0,
         clock_tolerance_us: convert_ms_to_us(options.clock_tolerance_ms),
     };
     let seconds = create_seconds_table(&header.workload);
-    let totals = Mutex::new((Findings::default(), Figures::new(topology.get_region_count())));
+    let totals = Mutex::new((Findings::default(), Figures::new(&header.workload)));
     let check_partition = |index| {
         let (observations, arrivals) =
             (observation_partitions.take_sorted(index)?, arrival_partitions.take_sorted(index)?);
-        let (mut intents, mut figures) = (Vec::new(), Figures::new(topology.get_region_count()));
+        let (mut intents, mut figures) = (Vec::new(), Figures::new(&header.workload));
         join_by_key(&observations, &arrivals, |key, observations, arrivals| {
-            let intent = Intent { run: &run, key, observations, arrivals, shared_state: None };
+            let group_index = partition_map.find_owner(key).0 as usize;
+            let intent = Intent { run: &run, key, group_index, observations, arrivals, shared_state: None };
             figures.add_intent(&intent, &seconds);
             let first_pin = intent.get_requests().next().map(|request| request.attempt.content.pinned_slot);
             intents.push((first_pin.filter(|_| !arrivals.is_empty()), intent));

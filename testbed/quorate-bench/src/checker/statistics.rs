@@ -129,6 +129,8 @@ pub(crate) struct Figures {
     pub pin_age_sum_slots: i64,
     pub region_latencies: Vec<LatencyDistribution>,
     pub region_answer_latencies: Vec<LatencyDistribution>,
+    /// The counts of intents and of misses, by group index.
+    pub group_counts: Vec<(u64, u64)>,
     pub kind_latencies: [LatencyDistribution; 3],
     pub priority_latencies: [LatencyDistribution; Priority::COUNT],
     pub generator_lag: LatencyDistribution,
@@ -136,9 +138,14 @@ pub(crate) struct Figures {
 }
 
 impl Figures {
-    pub fn new(region_count: usize) -> Self {
-        let distributions = vec![LatencyDistribution::default(); region_count];
-        Self { region_latencies: distributions.clone(), region_answer_latencies: distributions, ..Self::default() }
+    pub fn new(workload: &Workload) -> Self {
+        let distributions = vec![LatencyDistribution::default(); workload.get_region_count()];
+        Self {
+            region_latencies: distributions.clone(),
+            region_answer_latencies: distributions,
+            group_counts: vec![(0, 0); workload.group_count],
+            ..Self::default()
+        }
     }
 
     pub fn add_intent(&mut self, intent: &Intent, seconds: &SecondsTable) {
@@ -175,13 +182,15 @@ impl Figures {
         self.region_latencies[region_index].record(latency_us);
         self.region_answer_latencies[region_index]
             .record(first_answer.map(|answer| get_answered_at_us(answer) - start_us));
+        self.group_counts[intent.group_index].0 += 1;
+        self.group_counts[intent.group_index].1 += u64::from(latency_us.is_none());
         self.kind_latencies[trigger.attempt.content.kind as usize].record(latency_us);
         self.priority_latencies[trigger.attempt.priority.to_index()].record(latency_us);
         self.generator_lag.record(Some(trigger.attempt.lag_us.into()));
         self.late_trigger_count += u64::from(i64::from(trigger.attempt.lag_us) > MAX_TIMELY_LAG_US);
 
         let is_missed_with_quorum = latency_us.is_none() && {
-            let floor_ms = intent.run.availability.compute_floor_ms(region_index, window);
+            let floor_ms = intent.get_group().availability.compute_floor_ms(region_index, window);
             floor_ms.is_some_and(|floor_ms| floor_ms < header.workload.load.window_ms.into())
         };
         let mut second = second[region_index].lock();
@@ -224,6 +233,9 @@ impl Figures {
         merge_all(&mut self.region_answer_latencies, &other.region_answer_latencies);
         merge_all(&mut self.kind_latencies, &other.kind_latencies);
         merge_all(&mut self.priority_latencies, &other.priority_latencies);
+        for (own, other) in self.group_counts.iter_mut().zip(&other.group_counts) {
+            *own = (own.0 + other.0, own.1 + other.1);
+        }
         self.generator_lag.merge(&other.generator_lag);
         self.late_trigger_count += other.late_trigger_count;
     }

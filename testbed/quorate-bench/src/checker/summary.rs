@@ -101,6 +101,13 @@ impl Summary<'_> {
             "ledger: {:.2} copies per intent, {:.0} bytes per transaction, pin age {:.2} slots",
             report.ledger_copies_per_intent, report.mean_transaction_bytes, report.pin_age_slots
         )?;
+        for (name, group) in report.groups.iter().filter(|_| report.groups.len() > 1) {
+            write!(output, "group {name}: {} intents, {} missed", group.intent_count, group.missed_count)?;
+            if let Some(cpu_us) = group.executor_cpu_us_per_intent {
+                write!(output, ", {cpu_us:.1} us of CPU per intent in its busiest executor")?;
+            }
+            writeln!(output)?;
+        }
         let refusals = report.refusal_counts.iter().map(|(code, count)| (format!("refused as {code}"), *count));
         let others = [
             ("rejected by every executor", report.rejected_count),

@@ -2,9 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use quorate_cluster::{Fault, FaultKind};
-use quorate_config::Topology;
+use anyhow::{Context, anyhow, ensure};
+use quorate_cluster::{Fault, FaultKind, Groups};
 use quorate_types::ExecutorSet;
 use serde::{Deserialize, Serialize};
 
@@ -117,7 +116,7 @@ pub(crate) struct ResolvedFault {
     pub possible: Interval,
 }
 
-/// A timeline indexed by time.
+/// One group's part of a timeline, indexed by time.
 pub(crate) struct FaultIndex {
     pub faults: Vec<ResolvedFault>,
     /// From each start of an executor to its first success of `/readyz`.
@@ -128,21 +127,21 @@ pub(crate) struct FaultIndex {
 
 impl FaultIndex {
     /// `run` is the interval in which lookups must be fast.
-    pub fn new(timeline: &Timeline, topology: &Topology, run: Interval) -> anyhow::Result<Self> {
+    pub fn new(timeline: &Timeline, groups: &Groups, group_index: usize, run: Interval) -> anyhow::Result<Self> {
         let resolve_names = |names: &[String]| {
-            names.iter().try_fold(ExecutorSet::EMPTY, |executors, name| {
-                let found = topology.find_executors(name);
-                anyhow::Ok(
-                    executors | found.with_context(|| format!("the timeline names an unknown executor {name:?}"))?,
-                )
-            })
+            let numbers = groups.resolve_names("name", names).map_err(|error| anyhow!("invalid timeline: {error}"))?;
+            anyhow::Ok(groups.select_members(group_index, &numbers))
         };
         let mut faults = Vec::new();
         for (index, AppliedFault { fault, start_ms, end_ms }) in timeline.faults.iter().enumerate() {
+            let targets = resolve_names(&fault.targets)?;
+            if targets.is_empty() && !fault.targets.is_empty() {
+                continue;
+            }
             faults.push(ResolvedFault {
                 index,
                 kind: fault.kind.clone(),
-                targets: resolve_names(&fault.targets)?,
+                targets,
                 peers: resolve_names(if let FaultKind::LinkPartition { peers } = &fault.kind { peers } else { &[] })?,
                 certain: Interval::from_ms(start_ms[1], end_ms[0]),
                 possible: Interval::from_ms(start_ms[0], end_ms[1]),
@@ -155,6 +154,7 @@ impl FaultIndex {
                 Interval::from_ms(*started_at_ms, *ended_at_ms),
             ));
         }
+        restarts.retain(|(executors, _)| !executors.is_empty());
         let build_bucket = |start_us| {
             let span = Interval { start_us, end_us: start_us + BUCKET_SPAN_US };
             faults.iter().filter(|fault| fault.possible.overlaps(span)).cloned().collect()

@@ -17,6 +17,8 @@ pub enum ViolationKind {
     MinoritySubmission,
     /// As `MinoritySubmission`, during a partition.
     PartitionedSubmission,
+    /// The sender is not in the group that owns the intent's key.
+    NonOwnerSubmission,
     LateSend,
     /// Two final answers differ in status or signature.
     ChangedAnswer,
@@ -38,7 +40,7 @@ impl ViolationKind {
     pub fn get_promise(self) -> u8 {
         match self {
             Self::SecondLanding | Self::SecondVersion => 1,
-            Self::WrongBytes | Self::UnrequestedSubmission | Self::MinoritySubmission => 2,
+            Self::WrongBytes | Self::UnrequestedSubmission | Self::MinoritySubmission | Self::NonOwnerSubmission => 2,
             Self::LateSend => 3,
             Self::ChangedAnswer
             | Self::ForgottenAnswer

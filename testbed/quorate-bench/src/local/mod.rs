@@ -27,7 +27,7 @@ use self::monitor::Measurements;
 use self::run_directory::RunDirectory;
 use crate::checker::{CheckOptions, Timeline, check_ledger};
 use crate::load::clock::{Clock, convert_seconds_to_us};
-use crate::load::generator::{DrainPlan, Generator, GeneratorSettings, Protocol, RereadWindow, Run};
+use crate::load::generator::{DrainPlan, Generator, GeneratorSettings, LocalAddresses, Protocol, RereadWindow, Run};
 use crate::load::history::Header;
 use crate::load::schedule::SlotGrid;
 use crate::load::workload::Workload;
@@ -140,13 +140,16 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let clock = Clock::start();
     let client_configs = (0..workload.get_region_count()).map(|index| cluster.get_client_config(index).map(Some));
     let client_configs = client_configs.collect::<anyhow::Result<_>>()?;
-    let executor_indexes = 0..workload.topology.get_executor_count();
-    let direct_addresses = Some(executor_indexes.map(|index| cluster.get_executor_config(index).listen.api).collect());
+    let executor_numbers = 0..cluster.get_groups().get_executor_count();
+    let local_addresses = Some(LocalAddresses {
+        direct: executor_numbers.clone().map(|number| cluster.get_executor_config(number).listen.api).collect(),
+        relayed: (0..workload.get_region_count()).map(|index| cluster.list_client_addresses(index)).collect(),
+    });
     let generator = Generator::connect(GeneratorSettings {
         workload,
         client_configs,
         bot_tokens: cluster.load_bot_tokens()?,
-        direct_addresses,
+        local_addresses,
         protocol: options.protocol,
         clock,
     })?;
@@ -172,7 +175,7 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
 
     let events = cluster.get_timeline();
     let timeline = Timeline {
-        faults: timeline::list_faults(&events, &workload.topology),
+        faults: timeline::list_faults(&events, cluster.get_groups()),
         restarts: measurements.restarts.clone(),
         dropped_submissions_path,
         ..Timeline::default()
@@ -180,8 +183,8 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     write_json(&directory.get_path().join("timeline.json"), &timeline)?;
     if !options.keep {
         // The checker's temporary files reuse this space.
-        for index in 0..workload.topology.get_executor_count() {
-            std::fs::remove_dir_all(&cluster.get_executor_config(index).data_dir)?;
+        for number in executor_numbers {
+            std::fs::remove_dir_all(&cluster.get_executor_config(number).data_dir)?;
         }
     }
     session.print_progress("checking every intent");
@@ -196,7 +199,7 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let check = check_ledger(&check_options, &cluster.get_ledger_directory(), cluster.get_executor_config(0))?;
     let facts =
         report::RunFacts { protocol: options.protocol, sign_us, check_duration: check_started_at.elapsed(), origin_us };
-    Ok(BenchReport::new(check, measurements, &events, facts))
+    Ok(BenchReport::new(check, measurements, &events, cluster.get_groups(), facts))
 }
 
 fn create_cluster_options(
@@ -207,6 +210,7 @@ fn create_cluster_options(
 ) -> anyhow::Result<ClusterOptions> {
     let mut cluster = ClusterOptions::new(directory.join("cluster"), workload.topology.clone());
     cluster.dropped_submissions_path = Some(std::path::absolute(directory.join(DROPPED_SUBMISSIONS_FILE_NAME))?);
+    cluster.set_group_count(workload.group_count);
     cluster.seed = workload.seed;
     cluster.account_count = workload.load.account_count;
     cluster.input_skew_fraction = workload.load.input_skew_fraction;
@@ -279,7 +283,7 @@ fn drain_run(session: &Session, run: &Run, options: &BenchOptions) -> anyhow::Re
     }
     let reread_s = options.reread_s.map_or((workload.duration_s / 10.0).max(2.0), |seconds| seconds as f64);
     let plan = DrainPlan {
-        reread_windows: RereadWindow::list_for_faults(workload, session.origin_us),
+        reread_windows: RereadWindow::list_for_faults(workload, session.origin_us)?,
         reread_sample_size: 0,
         reread_timeout: Duration::from_secs_f64(reread_s),
         resend_timeout: RESEND_TIMEOUT,

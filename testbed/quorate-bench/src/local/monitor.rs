@@ -68,8 +68,8 @@ pub(super) fn measure_run(
     std::thread::scope(|scope| {
         let restarts = scope.spawn(|| watch_restarts(session, is_finished));
         let emulator = scope.spawn(|| session.cancel_on_error(watch_emulator(session, is_finished)));
-        let executor_indexes = 0..session.workload.topology.get_executor_count();
-        let votes: Vec<_> = executor_indexes.map(|index| scope.spawn(move || count_votes(session, index))).collect();
+        let executor_numbers = 0..session.cluster.get_groups().get_executor_count();
+        let votes: Vec<_> = executor_numbers.map(|number| scope.spawn(move || count_votes(session, number))).collect();
         let usage = session.cancel_on_error(sample_usage(session, run));
         let restarts = restarts.join().expect("the restart watcher does not panic");
         let emulator_errors = emulator.join().expect("the emulator watcher does not panic")?;
@@ -99,11 +99,11 @@ fn read_totals(session: &Session) -> anyhow::Result<Totals> {
 }
 
 /// Returns the votes that the executor casts during the timed load. Its counter restarts with its process.
-fn count_votes(session: &Session, executor_index: usize) -> u64 {
+fn count_votes(session: &Session, executor_number: usize) -> u64 {
     let duration_s = session.workload.duration_s;
     let times_s = (0..).map(|index| f64::from(index) * VOTE_COUNT_INTERVAL_S).take_while(|time_s| *time_s < duration_s);
     let times_s = times_s.chain([duration_s]).take_while(|time_s| session.sleep_until(*time_s));
-    let counts: Vec<_> = times_s.filter_map(|_| session.cluster.get_vote_count(executor_index)).collect();
+    let counts: Vec<_> = times_s.filter_map(|_| session.cluster.get_vote_count(executor_number)).collect();
     counts.array_windows().map(|&[previous, count]| count.checked_sub(previous).unwrap_or(count)).sum()
 }
 
@@ -171,12 +171,12 @@ fn watch_emulator(
 
 /// Polls `/readyz` of every restarted executor until it succeeds or the process exits.
 fn watch_restarts(session: &Session, is_finished: &AtomicBool) -> Vec<Restart> {
-    let (cluster, topology) = (session.cluster, &session.workload.topology);
+    let (cluster, groups) = (session.cluster, session.cluster.get_groups());
     let mut seen_event_count = cluster.get_timeline().len();
     let (mut restarts, mut recovering) = (Vec::new(), BTreeMap::new());
     let get_time_ms = || session.clock.get_time_us() as f64 / 1e3;
     let mut end_restart = |index: usize, started_at_ms, ended_at_ms, is_ready| {
-        let executor = topology.get_executor_names()[index].clone();
+        let executor = cluster.get_executor_config(index).name.clone();
         restarts.push(Restart { executor, started_at_ms, ended_at_ms, is_ready });
     };
     let mut is_running = true;
@@ -191,7 +191,7 @@ fn watch_restarts(session: &Session, is_finished: &AtomicBool) -> Vec<Restart> {
             if let TimelineEventKind::Exited { status, is_expected: false, .. } = &event.kind {
                 session.print_progress(format_args!("{process} exited unexpectedly: {status}"));
             }
-            let Some(index) = topology.find_executor(process) else { continue };
+            let Some(index) = groups.find_executor(process) else { continue };
             let time_ms = convert_ns_to_ms(event.started_at_ns);
             if let Some(started_at_ms) = recovering.remove(&index) {
                 end_restart(index, started_at_ms, time_ms, false);
@@ -201,7 +201,7 @@ fn watch_restarts(session: &Session, is_finished: &AtomicBool) -> Vec<Restart> {
             }
         }
         for (index, started_at_ms) in recovering.extract_if(.., |index, _| cluster.is_executor_ready(*index)) {
-            let (name, ready_at_ms) = (&topology.get_executor_names()[index], get_time_ms());
+            let (name, ready_at_ms) = (&cluster.get_executor_config(index).name, get_time_ms());
             session.print_progress(format_args!(
                 "{name} is ready {:.2} s after its restart",
                 (ready_at_ms - started_at_ms) / 1e3

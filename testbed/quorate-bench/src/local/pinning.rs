@@ -15,8 +15,11 @@ const IDLE_SAMPLE_TIME: Duration = Duration::from_millis(200);
 /// The work that follows a burst of another program, such as a build's last writes, ends within this many samples.
 const MAX_IDLE_SAMPLE_COUNT: usize = 5;
 
-/// Returns a division of `cpus` if they are idle, free of a quota, and numerous enough.
+/// Returns a division of `cpus` if they are idle, free of a quota, and numerous enough. Several groups share all CPUs.
 pub fn choose_cpu_plan(workload: &Workload, slot_ms: u64, cpus: &CpuList) -> anyhow::Result<Option<CpuPlan>> {
+    if workload.group_count > 1 {
+        return Ok(None);
+    }
     let load = PlannedLoad {
         topology: &workload.topology,
         region_shares: &workload.get_region_shares(),

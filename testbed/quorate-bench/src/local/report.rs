@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::checker::{CheckReport, Restart, Summary, compute_mean};
 use crate::load::generator::Protocol;
 use indexmap::IndexMap;
-use quorate_cluster::{NetworkCounters, ProcessRole, TimelineEvent, TimelineEventKind, TrafficClass};
+use quorate_cluster::{Groups, NetworkCounters, ProcessRole, TimelineEvent, TimelineEventKind, TrafficClass};
 use serde::Serialize;
 
 use super::monitor::{EmulatorError, Measurements, MemorySample};
@@ -25,7 +25,8 @@ pub(super) struct RunFacts {
     pub origin_us: i64,
 }
 
-/// The report of `quorate bench`. Each `executor_` figure is the largest of any executor.
+/// The report of `quorate bench`. Each `executor_` figure is the largest of any executor, whose CPU time counts per
+/// intent of its own group.
 #[derive(Debug, Serialize)]
 pub struct BenchReport {
     version: u32,
@@ -35,6 +36,10 @@ pub struct BenchReport {
     inter_region_peer_bytes_per_intent: f64,
     inter_region_client_bytes_per_intent: f64,
     inter_region_catch_up_bytes_per_intent: f64,
+    /// The packets of all links, except those between a bot and its own region.
+    packets_per_intent: f64,
+    /// The bytes of the ledger's feed to all executors.
+    feed_bytes_per_intent: f64,
     /// The emulator's losses to faults.
     dropped_packet_count: u64,
     /// The emulator's losses to full queues.
@@ -85,22 +90,27 @@ struct RestartReport {
 
 impl BenchReport {
     pub(super) fn new(
-        check: CheckReport,
+        mut check: CheckReport,
         measurements: Measurements,
         events: &[TimelineEvent],
+        groups: &Groups,
         facts: RunFacts,
     ) -> Self {
         let [at_start, at_end, at_exit] = &measurements.totals;
         let divide_by_intents = |amount: u64| compute_mean(amount as f64, check.intent_count);
-        let compute_bytes_per_intent = |get_bytes: fn(&NetworkCounters) -> u64| {
-            divide_by_intents(get_bytes(&at_end.network) - get_bytes(&at_start.network))
+        let compute_per_intent = |get_total: fn(&NetworkCounters) -> u64| {
+            divide_by_intents(get_total(&at_end.network) - get_total(&at_start.network))
         };
         let build_process = |index: usize| {
             let cpu_us = at_end.processes[index].cpu_us.saturating_sub(at_start.processes[index].cpu_us);
             let usage = &at_exit.processes[index];
+            let group = (usage.role == ProcessRole::Executor).then(|| &check.groups[groups.split_number(index).0]);
             let process = ProcessReport {
                 role: usage.role,
-                cpu_us_per_intent: divide_by_intents(cpu_us),
+                cpu_us_per_intent: compute_mean(
+                    cpu_us as f64,
+                    group.map_or(check.intent_count, |group| group.intent_count),
+                ),
                 cpu_cores: cpu_us as f64 / 1e6 / check.duration_s,
                 max_rss_bytes: usage.max_rss_bytes,
                 disk_bytes: usage.disk_bytes,
@@ -108,6 +118,10 @@ impl BenchReport {
             (usage.name.clone(), process)
         };
         let processes: IndexMap<_, _> = (0..at_exit.processes.len()).map(build_process).collect();
+        for (number, process) in processes.values().take(groups.get_executor_count()).enumerate() {
+            let cpu_us = check.groups[groups.split_number(number).0].executor_cpu_us_per_intent.get_or_insert(0.0);
+            *cpu_us = cpu_us.max(process.cpu_us_per_intent);
+        }
         let select_role = |role| processes.values().filter(move |process| process.role == role);
         let find_cpu_us = |role| select_role(role).map(|process| process.cpu_us_per_intent).fold(0.0, f64::max);
         let convert_restart = |restart: Restart| RestartReport {
@@ -124,16 +138,14 @@ impl BenchReport {
         Self {
             version: FORMAT_VERSION,
             protocol: facts.protocol,
-            inter_region_bytes_per_intent: compute_bytes_per_intent(|counters| counters.inter_region_bytes),
-            inter_region_peer_bytes_per_intent: compute_bytes_per_intent(|counters| counters.inter_region_peer_bytes),
-            inter_region_client_bytes_per_intent: compute_bytes_per_intent(|counters| {
-                counters.inter_region_client_bytes
-            }),
-            inter_region_catch_up_bytes_per_intent: compute_bytes_per_intent(|counters| {
-                counters.inter_region_catch_up_bytes
-            }),
+            inter_region_bytes_per_intent: compute_per_intent(|counters| counters.inter_region_bytes),
+            inter_region_peer_bytes_per_intent: compute_per_intent(|counters| counters.inter_region_peer_bytes),
+            inter_region_client_bytes_per_intent: compute_per_intent(|counters| counters.inter_region_client_bytes),
+            inter_region_catch_up_bytes_per_intent: compute_per_intent(|counters| counters.inter_region_catch_up_bytes),
             dropped_packet_count: at_end.network.dropped_packet_count - at_start.network.dropped_packet_count,
             overflow_packet_count,
+            packets_per_intent: compute_per_intent(|counters| counters.packet_count),
+            feed_bytes_per_intent: compute_per_intent(|counters| counters.feed_bytes),
             emulator_error_ms: measurements.emulator_errors,
             stolen_cpu_count: at_end.cpu_ticks.compute_stolen_cpu_count(&at_start.cpu_ticks, check.duration_s),
             saturated_components: late_fractions.list_saturated_components(overflow_packet_count),
@@ -176,6 +188,10 @@ impl BenchReport {
                 self.inter_region_client_bytes_per_intent,
                 self.inter_region_catch_up_bytes_per_intent,
                 self.dropped_packet_count
+            ),
+            format!(
+                "per intent: {:.2} packets, {:.0} bytes of the feed",
+                self.packets_per_intent, self.feed_bytes_per_intent
             ),
             format!(
                 "CPU per intent, us: executor {:.1} (one signature {:.1}), ledger {:.1}, emulator {:.1}, generator {:.1}",

@@ -1,8 +1,7 @@
 //! Translates the cluster's events into the checker's timeline.
 
 use crate::checker::AppliedFault;
-use quorate_cluster::{Fault, FaultKind, TimelineEvent, TimelineEventKind};
-use quorate_config::Topology;
+use quorate_cluster::{Fault, FaultKind, Groups, TimelineEvent, TimelineEventKind};
 
 pub(super) fn convert_ns_to_ms(time_ns: u64) -> f64 {
     (time_ns / 1000) as f64 / 1e3
@@ -13,7 +12,7 @@ fn get_bounds_ms(event: &TimelineEvent) -> [f64; 2] {
 }
 
 /// A snapshot stops its executor for a moment, so it is listed as a pause.
-pub(super) fn list_faults(events: &[TimelineEvent], topology: &Topology) -> Vec<AppliedFault> {
+pub(super) fn list_faults(events: &[TimelineEvent], groups: &Groups) -> Vec<AppliedFault> {
     let convert_event = |event: &TimelineEvent| match &event.kind {
         TimelineEventKind::Applied { id: applied_id, fault, .. } => {
             let is_undo = |later: &&TimelineEvent| matches!(later.kind, TimelineEventKind::Undone { id, .. } if id == *applied_id);
@@ -21,7 +20,7 @@ pub(super) fn list_faults(events: &[TimelineEvent], topology: &Topology) -> Vec<
             Some(AppliedFault { fault: fault.clone(), start_ms: get_bounds_ms(event), end_ms })
         }
         TimelineEventKind::SnapshotTaken { executor } => {
-            let fault = Fault::new(FaultKind::Pause, &[&topology.get_executor_names()[*executor]]);
+            let fault = Fault::new(FaultKind::Pause, &[groups.get_executor_name(*executor)?]);
             Some(AppliedFault { fault, start_ms: get_bounds_ms(event), end_ms: get_bounds_ms(event) })
         }
         _ => None,

@@ -4,7 +4,7 @@ use quorate_bench::checker::ViolationKind::*;
 use quorate_bench::checker::{Arrival, Verdict};
 use quorate_bench::load::history::{Attempt, Purpose, Response, SignaturePrefix};
 use quorate_cluster::FaultKind;
-use quorate_types::RefusalReason;
+use quorate_types::{GroupId, IntentKey, RefusalReason};
 
 use crate::scenario::*;
 
@@ -34,6 +34,38 @@ fn every_action_kind_is_rebuilt_and_copies_are_no_violation() {
         });
     }
     assert_eq!(scenario.assert_violations(&[]).ledger_copies_per_intent, 2.0);
+}
+
+#[test]
+fn only_the_owner_may_send_and_only_its_own_faults_count() {
+    let create_scenario = |sender_group: Option<u8>| {
+        let mut scenario = Scenario::new();
+        scenario.header.workload.group_count = 3;
+        let partition_map = scenario.header.workload.to_partition_map();
+        let mut triggers = (0..).map(|number| create_trigger(number, US_EAST, 1000.0));
+        let get_owner = |trigger: &Attempt| {
+            partition_map.find_owner(IntentKey::from_intent_id(&scenario.header.to_intent_id(trigger)))
+        };
+        let trigger = triggers.find(|trigger| get_owner(trigger) == GroupId(1)).unwrap();
+        scenario.add_landing(trigger, 5 * sender_group.unwrap_or(1) + EU_CENTRAL_1, 1042.0);
+        scenario
+    };
+    let report = create_scenario(None).assert_violations(&[]);
+    assert_eq!(Vec::from_iter(report.groups.values().map(|group| group.intent_count)), [0, 1, 0]);
+    for sender_group in [0, 2] {
+        create_scenario(Some(sender_group)).assert_violations(&[NonOwnerSubmission]);
+    }
+    let cases: [(&[&str], &[_]); 4] = [
+        (&["us-east-1", "us-east-2"], &[]),
+        (&["g2"], &[]),
+        (&["g1-us-east-1", "g1-us-east-2"], &[MinoritySubmission]),
+        (&["us-east"], &[MinoritySubmission]),
+    ];
+    for (targets, expected) in cases {
+        let mut scenario = create_scenario(None);
+        scenario.add_fault(FaultKind::Kill, targets, 0.0, 3000.0);
+        scenario.assert_violations(expected);
+    }
 }
 
 #[test]

@@ -5,12 +5,12 @@ use std::fs;
 use anyhow::Result;
 use quorate_config::{ExecutorConfig, Route};
 use quorate_shim::ignore_missing;
-use quorate_types::ExecutorIndex;
 
 use super::CloneDescription;
 use super::rollback::copy_directory;
 use super::supervisor::Supervisor;
 use crate::fault::FaultKind;
+use crate::groups::ExecutorNumber;
 use crate::process::ManagedProcess;
 
 pub struct ExecutorClone {
@@ -32,13 +32,13 @@ impl ExecutorClone {
 
 impl Supervisor {
     /// The original is stopped during the copy, so the copy is what a crash would have left.
-    pub fn start_clone(&mut self, index: ExecutorIndex) -> Result<()> {
-        let (executor, addresses) = (&mut self.executors[index], &self.network.clones[index]);
+    pub fn start_clone(&mut self, number: ExecutorNumber) -> Result<()> {
+        let (executor, addresses) = (&mut self.executors[number], &self.network.clones[number]);
         let name = format!("{}-clone", executor.config.name);
         let original_path = self.directory.get_executor_config_path(&executor.config.name);
         let mut config = ExecutorConfig::load(&original_path)?;
         (config.listen, config.data_dir) = (addresses.listen, self.directory.get_root().join("clones").join(&name));
-        let members = config.document.iter_members().zip(&addresses.catch_up_routes);
+        let members = config.executors.iter().zip(&addresses.catch_up_routes);
         let routes =
             Vec::from_iter(members.map(|(member, &via)| Route { address: member.catch_up_address.clone(), via }));
         // The first route of an address applies.
@@ -67,8 +67,8 @@ impl Supervisor {
     /// Kills and deletes the clones whose fault is undone.
     pub fn remove_healed_clones(&mut self) -> Result<()> {
         let cloned = self.find_targets(|kind| matches!(kind, FaultKind::Clone { .. }));
-        for (index, executor) in self.executors.iter_mut().enumerate() {
-            if let Some(mut clone) = executor.clone.take_if(|_| !cloned.contains(index)) {
+        for (number, executor) in self.executors.iter_mut().enumerate() {
+            if let Some(mut clone) = executor.clone.take_if(|_| !cloned.contains(&number)) {
                 clone.process.send_signal(libc::SIGKILL);
                 clone.process.wait_for_exit(&mut self.timeline)?;
                 fs::remove_dir_all(&clone.config.data_dir)?;

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use quorate_types::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::directory::ClusterDirectory;
@@ -42,6 +43,7 @@ pub struct LedgerDescription {
 pub struct ExecutorDescription {
     pub name: String,
     pub region: String,
+    pub group: GroupId,
     /// That of the newest incarnation, also while the executor is down.
     pub pid: u32,
     pub is_running: bool,

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorate_config::{
-    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, LedgerConfig, Scope, SolanaConfig, TokenGrant, Topology,
-    initialize_cluster, write_toml,
+    ClientConfig, ClusterLayout, ClusterPlan, Endpoint, ExecutorConfig, LedgerConfig, Scope, SolanaConfig, TokenGrant,
+    Topology, initialize_cluster, write_toml,
 };
 use quorate_types::Priority;
 
 use super::ClusterOptions;
+use crate::groups::Groups;
 use crate::network::NetworkLayout;
 
 pub(super) const TOKEN_NAME: &str = "testbed";
@@ -76,39 +77,57 @@ impl ClusterDirectory {
         }
     }
 
-    /// Returns the topology of the cluster in this directory, if there is one.
-    pub fn find_topology(&self) -> Result<Option<Topology>> {
+    /// Returns the topology and the group count of the cluster in this directory, if there is one.
+    pub fn find_topology(&self) -> Result<Option<(Topology, usize)>> {
         if !self.get_client_config_path().exists() {
             return Ok(None);
         }
         let client = ClientConfig::load(&self.get_client_config_path())?;
-        Ok(Some(ExecutorConfig::load(&self.get_executor_config_path(&client.endpoints[0].name))?.topology))
+        let groups = &ExecutorConfig::load(&self.get_executor_config_path(&client.endpoints[0].name))?.document.groups;
+        Ok(Some((groups[0].topology.clone(), groups.len())))
     }
 
     /// Creates the cluster unless it exists, and points its configuration at `network`.
-    pub fn provision_cluster(&self, options: &ClusterOptions, network: &NetworkLayout) -> Result<Vec<ExecutorConfig>> {
+    pub fn provision_cluster(
+        &self,
+        options: &ClusterOptions,
+        groups: &Groups,
+        network: &NetworkLayout,
+    ) -> Result<Vec<ExecutorConfig>> {
         match self.find_topology()? {
-            Some(existing) => ensure!(
-                existing == options.topology,
-                "topology={} differs from the topology {} of the cluster in data_dir={}",
-                options.topology.get_name(),
-                existing.get_name(),
-                self.get_root().display(),
-            ),
+            Some((topology, group_count)) => {
+                let root = self.get_root().display();
+                ensure!(
+                    topology == options.topology,
+                    "topology={} differs from the topology {} of the cluster in data_dir={root}",
+                    options.topology.get_name(),
+                    topology.get_name(),
+                );
+                ensure!(
+                    group_count == options.group_count,
+                    "group_count={} differs from the group count {group_count} of the cluster in data_dir={root}",
+                    options.group_count,
+                );
+            }
             None => self.create_cluster(options, network)?,
         }
         let configs = self.update_executor_configs(options, network)?;
-        self.update_client_configs(&options.topology, network)?;
+        self.update_client_configs(groups, network)?;
         Ok(configs)
     }
 
     fn create_cluster(&self, options: &ClusterOptions, network: &NetworkLayout) -> Result<()> {
-        let mut plan = ClusterPlan::new(options.topology.clone(), network.executors.clone());
-        plan.settings = options.settings.clone();
-        plan.limits = options.limits.clone();
+        let mut executors = network.executors.clone();
         if let Some(validator) = &options.validator {
             let ledger = validator.update_config(None, network.ledger_rpc_address, &options.settings);
-            plan.iter_executors_mut().for_each(|executor| executor.ledger = ledger.clone());
+            executors.iter_mut().for_each(|executor| executor.ledger = ledger.clone());
+        }
+        let (first_group, other_groups) = executors.split_at(options.topology.get_executor_count());
+        let mut plan = ClusterPlan::new(options.topology.clone(), first_group.to_vec());
+        other_groups.chunks(first_group.len()).for_each(|members| plan.add_group(&options.topology, members.to_vec()));
+        plan.settings = options.settings.clone();
+        plan.limits = options.limits.clone();
+        if options.validator.is_some() {
             plan.limits.allowed_programs = SolanaConfig::list_default_programs();
         }
         let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
@@ -145,16 +164,20 @@ impl ClusterDirectory {
         Ok(cluster.get_configs().to_vec())
     }
 
-    fn update_client_configs(&self, topology: &Topology, network: &NetworkLayout) -> Result<()> {
+    fn update_client_configs(&self, groups: &Groups, network: &NetworkLayout) -> Result<()> {
         let mut config = ClientConfig::load(&self.get_client_config_path())?;
-        for (endpoint, executor) in config.endpoints.iter_mut().zip(&network.executors) {
-            endpoint.url.clone_from(&executor.api_url);
+        let find_number = |endpoint: &Endpoint| {
+            groups.find_executor(&endpoint.name).with_context(|| format!("unknown endpoint name={:?}", endpoint.name))
+        };
+        let numbers = config.endpoints.iter().map(find_number).collect::<Result<Vec<_>>>()?;
+        for (endpoint, &number) in config.endpoints.iter_mut().zip(&numbers) {
+            endpoint.url.clone_from(&network.executors[number].api_url);
         }
         write_toml(&self.get_client_config_path(), &config)?;
-        for (region, addresses) in topology.get_region_names().zip(&network.client_addresses) {
+        for (region, addresses) in groups.get_topologies()[0].get_region_names().zip(&network.client_addresses) {
             config.region = Some(region.to_owned());
-            for (endpoint, address) in config.endpoints.iter_mut().zip(addresses) {
-                endpoint.url = format!("http://{address}");
+            for (endpoint, &number) in config.endpoints.iter_mut().zip(&numbers) {
+                endpoint.url = format!("http://{}", addresses[number]);
             }
             write_toml(&self.get_regional_client_config_path(region), &config)?;
         }

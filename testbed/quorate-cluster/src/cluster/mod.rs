@@ -16,6 +16,7 @@ mod validator;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -28,14 +29,14 @@ pub use options::ClusterOptions;
 use parking_lot::{Mutex, MutexGuard};
 use quorate_config::{ClientConfig, ClusterLayout, ExecutorConfig, Token, Topology};
 use quorate_shim::ignore_missing;
-use quorate_types::{ExecutorIndex, ExecutorSet};
 use supervisor::{Supervisor, resolve_program};
 pub use usage::{ProcessRole, ProcessUsage};
 pub use validator::ValidatorOptions;
 
-use crate::active_fault::{FaultId, resolve_names};
+use crate::active_fault::FaultId;
 use crate::emulator::{Lateness, TrafficClass};
 use crate::fault::Fault;
+use crate::groups::{ExecutorNumber, ExecutorNumbers, Groups};
 use crate::network::{NetworkCounters, NetworkLayout};
 use crate::node_proxy::{NodeFault, NodeProxies};
 use crate::timeline::TimelineEvent;
@@ -49,6 +50,8 @@ const REAPINGS_PER_MEMORY_SAMPLE: u64 = 40;
 pub struct LocalCluster {
     supervisor: Arc<Mutex<Supervisor>>,
     directory: ClusterDirectory,
+    groups: Groups,
+    /// By executor number.
     configs: Vec<ExecutorConfig>,
     /// Present with a validator.
     node_proxies: Option<NodeProxies>,
@@ -61,19 +64,22 @@ impl LocalCluster {
     pub fn start(options: ClusterOptions) -> Result<Self> {
         let fraction = options.input_skew_fraction;
         ensure!((0.0..=1.0).contains(&fraction), "invalid input_skew_fraction={fraction}, expected 0 to 1");
+        let groups = Groups::new(&options.topology, options.group_count)?;
         let directory = ClusterDirectory::new(&options.directory)?;
         let directory_lock = directory.lock_exclusively()?;
         ignore_missing(fs::remove_file(directory.get_description_path()))?;
-        let mut network = NetworkLayout::allocate(&options.topology, directory.get_root(), options.seed)?;
+        let mut network = NetworkLayout::allocate(&groups, directory.get_root(), options.seed)?;
         network.plan.dropped_submissions_path.clone_from(&options.dropped_submissions_path);
-        let start_proxies = |_| NodeProxies::start(network.ledger_rpc_address, options.topology.get_executor_count());
+        let start_proxies = |_| NodeProxies::start(network.ledger_rpc_address, groups.get_executor_count());
         let node_proxies = options.validator.as_ref().map(start_proxies).transpose()?;
         network.node_addresses = node_proxies.iter().flat_map(NodeProxies::list_addresses).collect();
-        let configs = directory.provision_cluster(&options, &network)?;
-        let supervisor = Arc::new(Mutex::new(Supervisor::new(options, directory.clone(), network, &configs)?));
+        let configs = directory.provision_cluster(&options, &groups, &network)?;
+        let supervisor =
+            Arc::new(Mutex::new(Supervisor::new(options, groups.clone(), directory.clone(), network, &configs)?));
         let cluster = Self {
             supervisor,
             directory,
+            groups,
             configs,
             node_proxies,
             snapshot_lock: Mutex::new(()),
@@ -89,12 +95,17 @@ impl LocalCluster {
         self.supervisor.lock()
     }
 
+    pub fn get_groups(&self) -> &Groups {
+        &self.groups
+    }
+
+    /// Returns that of the first group.
     pub fn get_topology(&self) -> &Topology {
         &self.configs[0].topology
     }
 
-    pub fn get_executor_config(&self, index: ExecutorIndex) -> &ExecutorConfig {
-        &self.configs[index]
+    pub fn get_executor_config(&self, number: ExecutorNumber) -> &ExecutorConfig {
+        &self.configs[number]
     }
 
     pub fn get_ledger_directory(&self) -> PathBuf {
@@ -105,6 +116,11 @@ impl LocalCluster {
     pub fn get_client_config(&self, region_index: usize) -> Result<ClientConfig> {
         let region = self.get_topology().get_region_name(region_index);
         Ok(ClientConfig::load(&self.directory.get_regional_client_config_path(region))?)
+    }
+
+    /// Returns where the clients of that region reach each executor through the emulator, by executor number.
+    pub fn list_client_addresses(&self, region_index: usize) -> Vec<SocketAddr> {
+        self.lock_supervisor().network.client_addresses[region_index].clone()
     }
 
     /// Returns the tokens that `bot_token_count` has created.
@@ -136,7 +152,7 @@ impl LocalCluster {
     /// Makes the Solana nodes of `targets` misbehave until [`Self::heal`].
     pub fn apply_node_fault(&self, fault: &NodeFault, targets: &[String]) -> Result<()> {
         let proxies = self.node_proxies.as_ref().context("the faults of a node need --ledger solana")?;
-        proxies.apply_fault(fault, self.resolve_targets(targets)?.context("fault is missing the key `targets`")?)
+        proxies.apply_fault(fault, &self.resolve_targets(targets)?.context("fault is missing the key `targets`")?)
     }
 
     /// Restarts the executors that the fault took down, without waiting until they are ready. It does nothing if the
@@ -150,21 +166,21 @@ impl LocalCluster {
     pub fn heal(&self, targets: &[String]) -> Result<()> {
         let targets = self.resolve_targets(targets)?;
         if let Some(proxies) = &self.node_proxies {
-            proxies.clear_faults(targets.unwrap_or(self.get_topology().get_all_executors()));
+            proxies.clear_faults(targets.as_ref().unwrap_or(&self.groups.list_all_executors()));
         }
         self.lock_supervisor().heal_executors(targets)
     }
 
     /// Sets the program with which `targets`, or all executors, start from now on.
     pub fn set_executor_program(&self, targets: &[String], program: &Path) -> Result<()> {
-        let executors = self.resolve_targets(targets)?.unwrap_or(self.get_topology().get_all_executors());
+        let executors = self.resolve_targets(targets)?.unwrap_or(self.groups.list_all_executors());
         let (program, mut supervisor) = (resolve_program(program)?, self.lock_supervisor());
-        executors.iter().for_each(|index| supervisor.executors[index].program.clone_from(&program));
+        executors.iter().for_each(|&number| supervisor.executors[number].program.clone_from(&program));
         Ok(())
     }
 
-    fn resolve_targets(&self, targets: &[String]) -> Result<Option<ExecutorSet>> {
-        (!targets.is_empty()).then(|| resolve_names(self.get_topology(), "targets", targets)).transpose()
+    fn resolve_targets(&self, targets: &[String]) -> Result<Option<ExecutorNumbers>> {
+        (!targets.is_empty()).then(|| self.groups.resolve_names("targets", targets)).transpose()
     }
 
     /// Returns the events in the order in which they finished.

@@ -14,7 +14,9 @@ pub struct ClusterOptions {
     /// Holds everything of the cluster. If it holds a cluster already, that one resumes with its own keys, settings,
     /// token and market.
     pub directory: PathBuf,
+    /// That of each group.
     pub topology: Topology,
+    pub(super) group_count: usize,
     /// A `quorate` binary. `None`: the running one.
     pub program: Option<PathBuf>,
     /// What runs as `PROGRAM executor --config FILE`. `None`: `program`.
@@ -48,11 +50,15 @@ pub struct ClusterOptions {
     pub cpu_plan: Option<CpuPlan>,
 }
 
+/// The executors share half of the cores; the emulator, the ledger and the bots need the rest.
+fn choose_shard_count(executor_count: usize) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (core_count / executor_count.max(1)).div_ceil(2).max(1)
+}
+
 impl ClusterOptions {
     pub fn new(directory: impl Into<PathBuf>, topology: Topology) -> Self {
-        // The executors share half of the cores; the emulator, the ledger and the bots need the rest.
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let shard_count = (core_count / topology.get_executor_count()).div_ceil(2).max(1);
+        let shard_count = choose_shard_count(topology.get_executor_count());
         Self {
             directory: directory.into(),
             program: None,
@@ -61,6 +67,7 @@ impl ClusterOptions {
             account_count: 100_000,
             settings: Settings { shard_count: Some(shard_count), ..Settings::default() },
             topology,
+            group_count: 1,
             limits: get_testbed_limits(),
             bot_token_count: 0,
             token_rate_per_s: None,
@@ -72,6 +79,13 @@ impl ClusterOptions {
             ledger_arguments: Vec::new(),
             cpu_plan: None,
         }
+    }
+
+    /// Also divides the cores anew, which sets `settings.shard_count`.
+    pub fn set_group_count(&mut self, group_count: usize) {
+        self.group_count = group_count;
+        self.settings.shard_count =
+            Some(choose_shard_count(group_count.saturating_mul(self.topology.get_executor_count())));
     }
 
     /// Returns `testbed`, and then the bots' tokens.

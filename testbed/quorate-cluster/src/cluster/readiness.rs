@@ -10,11 +10,11 @@ use super::http::get_page;
 pub const POLLING_INTERVAL: Duration = Duration::from_millis(20);
 
 impl LocalCluster {
-    /// Returns the index of an executor that should serve and does not. An executor that a fault keeps down or paused
+    /// Returns the number of an executor that should serve and does not. An executor that a fault keeps down or paused
     /// is left out. It is an error if any other process is down.
     fn find_unready_executor(&self) -> Result<Option<usize>> {
         let expected = self.lock_supervisor().check_processes()?;
-        Ok(expected.iter().find(|&index| !self.is_executor_ready(index)))
+        Ok(expected.into_iter().find(|&index| !self.is_executor_ready(index)))
     }
 
     /// Returns whether `/readyz` of this executor answers 200.

@@ -7,22 +7,22 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use quorate_ledger::get_unix_time_ns;
 use quorate_shim::{PendingSnapshot, list_tree};
-use quorate_types::ExecutorIndex;
 
 use super::LocalCluster;
 use super::supervisor::Supervisor;
 use crate::active_fault::check_fault;
 use crate::fault::{Fault, FaultKind};
+use crate::groups::ExecutorNumber;
 use crate::timeline::TimelineEventKind;
 
 impl Supervisor {
-    pub fn get_snapshot_path(&self, index: ExecutorIndex, snapshot_at_s: f64) -> PathBuf {
-        self.directory.get_snapshots_directory().join(format!("{}@{snapshot_at_s}", self.executors[index].config.name))
+    pub fn get_snapshot_path(&self, number: ExecutorNumber, snapshot_at_s: f64) -> PathBuf {
+        self.directory.get_snapshots_directory().join(format!("{}@{snapshot_at_s}", self.executors[number].config.name))
     }
 
     /// Copies the snapshot to the data directory, which does not exist. The snapshot can be restored again.
-    pub fn restore_snapshot(&self, index: ExecutorIndex, snapshot_at_s: f64) -> Result<()> {
-        copy_directory(&self.get_snapshot_path(index, snapshot_at_s), &self.executors[index].config.data_dir, true)
+    pub fn restore_snapshot(&self, number: ExecutorNumber, snapshot_at_s: f64) -> Result<()> {
+        copy_directory(&self.get_snapshot_path(number, snapshot_at_s), &self.executors[number].config.data_dir, true)
     }
 }
 
@@ -49,9 +49,9 @@ impl LocalCluster {
     pub fn take_snapshot(&self, fault: &Fault) -> Result<()> {
         let FaultKind::Rollback { snapshot_at_s } = fault.kind else { bail!("fault {fault} takes no snapshot") };
         let _only_snapshot = self.snapshot_lock.lock();
-        for index in check_fault(self.get_topology(), fault)?.iter() {
+        for number in check_fault(&self.groups, fault)? {
             while !self
-                .try_snapshot(index, snapshot_at_s)
+                .try_snapshot(number, snapshot_at_s)
                 .with_context(|| format!("cannot take the snapshot for {fault}"))?
             {}
         }
@@ -61,30 +61,30 @@ impl LocalCluster {
     /// Returns whether the rollback `fault` has a copy for each of its targets.
     pub fn has_snapshot(&self, fault: &Fault) -> Result<bool> {
         let FaultKind::Rollback { snapshot_at_s } = fault.kind else { return Ok(false) };
-        let (targets, supervisor) = (check_fault(self.get_topology(), fault)?, self.lock_supervisor());
-        Ok(targets.iter().all(|index| supervisor.get_snapshot_path(index, snapshot_at_s).exists()))
+        let (targets, supervisor) = (check_fault(&self.groups, fault)?, self.lock_supervisor());
+        Ok(targets.into_iter().all(|number| supervisor.get_snapshot_path(number, snapshot_at_s).exists()))
     }
 
     /// Deletes the copies of the rollback `fault`, each of which is as large as a data directory.
     pub fn remove_snapshot(&self, fault: &Fault) -> Result<()> {
         let FaultKind::Rollback { snapshot_at_s } = fault.kind else { bail!("fault {fault} has no snapshot") };
-        for index in check_fault(self.get_topology(), fault)?.iter() {
-            let path = self.lock_supervisor().get_snapshot_path(index, snapshot_at_s);
+        for number in check_fault(&self.groups, fault)? {
+            let path = self.lock_supervisor().get_snapshot_path(number, snapshot_at_s);
             fs::remove_dir_all(&path).with_context(|| format!("cannot remove snapshot={}", path.display()))?;
         }
         Ok(())
     }
 
     /// Returns false if another fault changed the data directory during the copy.
-    fn try_snapshot(&self, index: ExecutorIndex, snapshot_at_s: f64) -> Result<bool> {
+    fn try_snapshot(&self, number: ExecutorNumber, snapshot_at_s: f64) -> Result<bool> {
         let (shim, disk_change_count) = {
-            let executor = &self.lock_supervisor().executors[index];
+            let executor = &self.lock_supervisor().executors[number];
             (executor.shim.clone().context("a snapshot needs load_shim=true")?, executor.disk_change_count)
         };
         let mut snapshot = PendingSnapshot::start(&shim)?;
 
         let mut supervisor = self.lock_supervisor();
-        let executor = &mut supervisor.executors[index];
+        let executor = &mut supervisor.executors[number];
         if executor.disk_change_count != disk_change_count {
             return Ok(false);
         }
@@ -96,8 +96,8 @@ impl LocalCluster {
         }
         let (last_pass_bytes, stopped_us) = (last_pass?, get_unix_time_ns().saturating_sub(started_at_ns) / 1000);
         tracing::info!(executor = executor.config.name, stopped_us, last_pass_bytes, "took a snapshot");
-        supervisor.timeline.record_event(started_at_ns, TimelineEventKind::SnapshotTaken { executor: index });
-        snapshot.finish(&supervisor.get_snapshot_path(index, snapshot_at_s))?;
+        supervisor.timeline.record_event(started_at_ns, TimelineEventKind::SnapshotTaken { executor: number });
+        snapshot.finish(&supervisor.get_snapshot_path(number, snapshot_at_s))?;
         Ok(true)
     }
 }

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use quorate_config::{ClientConfig, ExecutorConfig};
 use quorate_shim::{Shim, ignore_missing};
-use quorate_types::{ExecutorIndex, ExecutorSet};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -19,9 +18,10 @@ use super::clones::ExecutorClone;
 use super::directory::ClusterDirectory;
 use super::readiness::POLLING_INTERVAL;
 use super::{ClusterDescription, ClusterOptions, ExecutorDescription, LedgerDescription};
-use crate::active_fault::ActiveFault;
+use crate::active_fault::{ActiveFault, list_targets};
 use crate::emulator::ControlClient;
 use crate::fault::FaultKind;
+use crate::groups::{ExecutorNumber, ExecutorNumbers, Groups};
 use crate::network::NetworkLayout;
 use crate::process::{Launcher, ManagedProcess};
 use crate::timeline::Timeline;
@@ -52,8 +52,10 @@ impl Executor {
 /// The mutable state of a cluster. `injection.rs` adds the faults.
 pub struct Supervisor {
     pub options: ClusterOptions,
+    pub groups: Groups,
     pub directory: ClusterDirectory,
     pub network: NetworkLayout,
+    /// By executor number.
     pub executors: Vec<Executor>,
     pub ledger: ManagedProcess,
     pub emulator: ManagedProcess,
@@ -79,6 +81,7 @@ impl Supervisor {
     /// Starts no process yet.
     pub fn new(
         options: ClusterOptions,
+        groups: Groups,
         directory: ClusterDirectory,
         network: NetworkLayout,
         configs: &[ExecutorConfig],
@@ -119,6 +122,7 @@ impl Supervisor {
             launcher: Launcher::start(&program)?,
             program,
             options,
+            groups,
             directory,
             network,
         })
@@ -127,7 +131,7 @@ impl Supervisor {
     pub fn start_processes(&mut self) -> Result<()> {
         self.start_emulator()?;
         self.start_ledger()?;
-        (0..self.executors.len()).try_for_each(|index| self.start_executor(index))
+        (0..self.executors.len()).try_for_each(|number| self.start_executor(number))
     }
 
     fn start_emulator(&mut self) -> Result<()> {
@@ -178,8 +182,8 @@ impl Supervisor {
         Ok(())
     }
 
-    pub fn start_executor(&mut self, index: ExecutorIndex) -> Result<()> {
-        let executor = &mut self.executors[index];
+    pub fn start_executor(&mut self, number: ExecutorNumber) -> Result<()> {
+        let executor = &mut self.executors[number];
         let data_dir = &executor.config.data_dir;
         if !data_dir.exists() {
             std::fs::create_dir_all(data_dir)
@@ -188,7 +192,7 @@ impl Supervisor {
         }
         let mut command = self.launcher.create_command(&executor.program);
         command.args(["executor", "--config"]).arg(self.directory.get_executor_config_path(&executor.config.name));
-        command.args(self.options.cpu_plan.as_ref().map(|plan| format!("--cpus={}", plan.executors[index])));
+        command.args(self.options.cpu_plan.as_ref().map(|plan| format!("--cpus={}", plan.executors[number])));
         command.args(self.options.cpu_plan.as_ref().map(|plan| format!("--background-cpus={}", plan.background)));
         command.stdout(executor.process.open_log()?);
         if let Some(shim) = &executor.shim {
@@ -209,19 +213,18 @@ impl Supervisor {
     }
 
     /// Returns the executors that an active fault of a matching kind targets.
-    pub fn find_targets(&self, is_match: impl Fn(&FaultKind) -> bool) -> ExecutorSet {
-        let faults = self.faults.iter().filter(|active| is_match(&active.fault.kind));
-        faults.fold(ExecutorSet::EMPTY, |executors, active| executors | active.executors)
+    pub fn find_targets(&self, is_match: impl Fn(&FaultKind) -> bool) -> ExecutorNumbers {
+        list_targets(&self.groups, self.faults.iter().filter(|active| is_match(&active.fault.kind)))
     }
 
     /// Returns the executors that no fault keeps from serving. It is an error if one of those, the ledger or the
     /// emulator is down.
-    pub fn check_processes(&self) -> Result<ExecutorSet> {
+    pub fn check_processes(&self) -> Result<ExecutorNumbers> {
         let faulty = self.find_targets(|kind| {
             kind.kills_targets() || matches!(kind, FaultKind::Pause | FaultKind::DiskFull | FaultKind::Clone { .. })
         });
-        let expected = self.options.topology.get_all_executors() - faulty;
-        let executors = expected.iter().map(|index| &self.executors[index].process);
+        let expected = &self.groups.list_all_executors() - &faulty;
+        let executors = expected.iter().map(|&number| &self.executors[number].process);
         match [&self.emulator, &self.ledger].into_iter().chain(executors).find(|process| !process.is_running()) {
             Some(process) => Err(process.create_error("has exited")),
             None => Ok(expected),
@@ -230,19 +233,19 @@ impl Supervisor {
 
     pub fn describe_cluster(&self) -> ClusterDescription {
         let (config, topology) = (&self.executors[0].config, &self.options.topology);
-        let describe_executor =
-            |(index, Executor { process, config, clone, .. }): (usize, &Executor)| ExecutorDescription {
-                name: config.name.clone(),
-                region: config.get_region_name(index).to_owned(),
-                pid: process.pid,
-                is_running: process.is_running(),
-                http_url: config.executors[index].api_url.clone(),
-                grpc_url: config.executors[index].api_url.clone(),
-                data_dir: config.data_dir.clone(),
-                config: self.directory.get_executor_config_path(&config.name),
-                log: process.log_path.clone(),
-                clone: clone.as_ref().map(ExecutorClone::describe_clone),
-            };
+        let describe_executor = |Executor { process, config, clone, .. }: &Executor| ExecutorDescription {
+            name: config.name.clone(),
+            region: config.get_region_name(config.get_own_index()).to_owned(),
+            group: config.ownership.group,
+            pid: process.pid,
+            is_running: process.is_running(),
+            http_url: config.executors[config.get_own_index()].api_url.clone(),
+            grpc_url: config.executors[config.get_own_index()].api_url.clone(),
+            data_dir: config.data_dir.clone(),
+            config: self.directory.get_executor_config_path(&config.name),
+            log: process.log_path.clone(),
+            clone: clone.as_ref().map(ExecutorClone::describe_clone),
+        };
         let describe_region =
             |region: &str| (region.to_owned(), self.directory.get_regional_client_config_path(region));
         let default_fee_payer = config.fee_payers.iter().max_by_key(|entry| entry.default_from_slot);
@@ -264,7 +267,7 @@ impl Supervisor {
                 log: self.ledger.log_path.clone(),
             },
             emulator_pid: self.emulator.pid,
-            executors: self.executors.iter().enumerate().map(describe_executor).collect(),
+            executors: self.executors.iter().map(describe_executor).collect(),
         }
     }
 

@@ -55,7 +55,7 @@ impl Supervisor {
 }
 
 impl LocalCluster {
-    /// Returns the executors in index order, then the ledger and the emulator. It also works after the shutdown.
+    /// Returns the executors in the order of their numbers, then the ledger and the emulator. It also works after the shutdown.
     pub fn get_process_usage(&self) -> Result<Vec<ProcessUsage>> {
         let samples = self.lock_supervisor().sample_processes();
         let add_disk = |(usage, directory): (ProcessUsage, Option<PathBuf>)| {

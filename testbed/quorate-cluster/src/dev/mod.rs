@@ -18,8 +18,8 @@ use crate::{ClusterDescription, ClusterOptions, LocalCluster};
 const POLLING_INTERVAL: Duration = Duration::from_millis(20);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Returns the topology of the cluster in `directory`, if it holds one.
-pub fn find_topology(directory: &Path) -> Result<Option<Topology>> {
+/// Returns the topology and the group count of the cluster in `directory`, if it holds one.
+pub fn find_topology(directory: &Path) -> Result<Option<(Topology, usize)>> {
     ClusterDirectory::new(directory)?.find_topology()
 }
 

@@ -12,7 +12,7 @@ fn convert_to_us(duration_ms: f64) -> u64 {
     (duration_ms * 1000.0).round() as u64
 }
 
-/// Overlapping faults combine: delays add, losses are independent, and the lowest cap holds.
+/// `faults` are those of the path's group. Overlapping faults combine: delays add, losses are independent, and the lowest cap holds.
 ///
 /// `input_skew_ms` delays the feeds of the executors with an odd index. They are a minority, and one of every region
 /// that has two, so the executors of one region disagree too.
@@ -131,15 +131,19 @@ mod tests {
 
     use super::*;
     use crate::active_fault::FaultId;
+    use crate::groups::Groups;
     use crate::network::CatchUpClient;
+
+    fn resolve_fault(topology: &Topology, value: &Value) -> ActiveFault {
+        let (groups, fault) = (Groups::new(topology, 1).unwrap(), serde_json::from_value(value.clone()).unwrap());
+        ActiveFault::resolve(&groups, &fault, FaultId(0)).unwrap().remove(0)
+    }
 
     // On `global`, executors 0 and 1 are in region 0, executors 2 and 3 in region 1, and executor 4 in region 2.
     fn compute_for(faults: &[Value], role: PathRole) -> Conditions {
         let topology = Topology::find_built_in("global").unwrap();
-        let resolve = |value: &Value| {
-            ActiveFault::resolve(&topology, &serde_json::from_value(value.clone()).unwrap(), FaultId(0)).unwrap()
-        };
-        compute_conditions(&topology, role, &faults.iter().map(resolve).collect::<Vec<_>>(), 8.0)
+        let faults = Vec::from_iter(faults.iter().map(|value| resolve_fault(&topology, value)));
+        compute_conditions(&topology, role, &faults, 8.0)
     }
 
     fn create_peer_role(from: usize, to: usize) -> PathRole {
@@ -222,8 +226,7 @@ mod tests {
         let (topology, mut random) = (Topology::find_built_in("global").unwrap(), SmallRng::seed_from_u64(1));
         let fault =
             json!({"kind": "rotating_partition", "targets": topology.get_executor_names(), "period_ms": 600_000});
-        let mut faults =
-            [ActiveFault::resolve(&topology, &serde_json::from_value(fault).unwrap(), FaultId(0)).unwrap()];
+        let mut faults = [resolve_fault(&topology, &fault)];
         let mut quorums = HashSet::new();
         for _ in 0..200 {
             faults[0].rotates_at = Some(Instant::now());

@@ -46,7 +46,7 @@ pub struct CatchUpClient {
     pub is_clone: bool,
 }
 
-/// What an emulated path stands for.
+/// What an emulated path stands for, within one group.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum PathRole {
     Peer { from: ExecutorIndex, to: ExecutorIndex },
@@ -80,6 +80,10 @@ pub struct NetworkCounters {
     pub inter_region_catch_up_bytes: u64,
     pub inter_region_client_bytes: u64,
     pub inter_region_packet_count: u64,
+    /// The packets of all links but those that bots emulate themselves.
+    pub packet_count: u64,
+    /// The bytes of the ledger's feed to all executors.
+    pub feed_bytes: u64,
     /// Packets that faults lost, on any link.
     pub dropped_packet_count: u64,
     /// Packets lost because the emulator fell behind. Anything but 0 means that it limited the run.
@@ -88,9 +92,13 @@ pub struct NetworkCounters {
 
 impl NetworkCounters {
     /// `roles` and `counters` are indexed by path.
-    pub(crate) fn sum_paths(topology: &Topology, roles: &[PathRole], counters: &[PathCounters]) -> Self {
+    pub(crate) fn sum_paths(topology: &Topology, roles: &[(usize, PathRole)], counters: &[PathCounters]) -> Self {
         let mut total = Self::default();
-        for (role, counters) in roles.iter().zip(counters) {
+        for ((_, role), counters) in roles.iter().zip(counters) {
+            total.packet_count += counters.packet_count;
+            if matches!(role, PathRole::Ledger { traffic: LedgerTraffic::Feed, .. }) {
+                total.feed_bytes += counters.byte_count;
+            }
             total.dropped_packet_count += counters.dropped_packet_count;
             total.overflow_packet_count += counters.overflow_packet_count;
             if role.is_inter_region(topology) {

@@ -16,17 +16,17 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
-use quorate_types::ExecutorSet;
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
 pub use self::fault::NodeFault;
 use self::node::ProxiedNode;
+use crate::groups::ExecutorNumbers;
 
 /// Dropping it closes the ports.
 pub(crate) struct NodeProxies {
     runtime: Runtime,
-    /// By executor index.
+    /// By executor number.
     nodes: Vec<(SocketAddr, Arc<ProxiedNode>)>,
 }
 
@@ -61,13 +61,13 @@ impl NodeProxies {
         self.nodes.iter().map(|(address, _)| *address).collect()
     }
 
-    pub fn apply_fault(&self, fault: &NodeFault, executors: ExecutorSet) -> Result<()> {
+    pub fn apply_fault(&self, fault: &NodeFault, executors: &ExecutorNumbers) -> Result<()> {
         fault.validate()?;
-        executors.iter().try_for_each(|index| self.runtime.block_on(self.nodes[index].1.apply_fault(fault.clone())))
+        executors.iter().try_for_each(|&index| self.runtime.block_on(self.nodes[index].1.apply_fault(fault.clone())))
     }
 
-    pub fn clear_faults(&self, executors: ExecutorSet) {
-        executors.iter().for_each(|index| self.nodes[index].1.clear_faults());
+    pub fn clear_faults(&self, executors: &ExecutorNumbers) {
+        executors.iter().for_each(|&index| self.nodes[index].1.clear_faults());
     }
 }
 

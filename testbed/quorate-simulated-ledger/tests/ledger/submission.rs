@@ -8,7 +8,7 @@ use quorate_ledger::wire::Datagram;
 use quorate_ledger::{BlockEntry, LedgerReply, StateMessage, Verdict, get_unix_time_ns};
 use quorate_simulated_ledger::LedgerRecords;
 use quorate_transaction::{SlotUpdate, Snapshot};
-use quorate_types::{Digest, Slot};
+use quorate_types::{Digest, GroupId, PartitionMap, Slot};
 
 use crate::fixture::*;
 
@@ -119,6 +119,29 @@ fn blocks_hold_exactly_the_receipts_of_their_slot_for_live_and_late_subscribers(
     }
     assert!(expected_blocks.is_empty());
     assert_eq!(fixture.read_blocks(0, last_slot)[INITIAL_SLOT as usize..], live_blocks);
+}
+
+#[test]
+fn each_group_gets_only_its_part_of_live_and_old_blocks() {
+    let fixture = Fixture::start(5);
+    let ownerships = [0, 1, 2].map(|index| PartitionMap::from_group_count(3).get_ownership(GroupId(index)));
+    let subscribe = |ownership| fixture.client.subscribe_owned_blocks(INITIAL_SLOT, ownership, TIMEOUT).unwrap();
+    let live_streams = ownerships.each_ref().map(subscribe);
+    let land_transaction = |index| {
+        // The blockhash can expire during a stall of this thread.
+        let submit = || fixture.submit_transactions(&[&create_transaction(index, fixture.get_newest_slot())])[0];
+        std::iter::repeat_with(submit).find_map(Verdict::get_landing_slot).unwrap()
+    };
+    let last_slot = (0..30).map(land_transaction).max().unwrap();
+    for (ownership, live_stream) in ownerships.iter().zip(live_streams) {
+        let expected = Vec::from_iter((0..30).map(create_key).filter(|key| ownership.owns_key(*key)));
+        assert!(!expected.is_empty());
+        for stream in [live_stream, subscribe(ownership)] {
+            let blocks = stream.map(Result::unwrap).take_while(|block| block.slot <= last_slot);
+            let keys = blocks.flat_map(|block| block.transactions).map(|entry| entry.intent_key.unwrap());
+            assert_eq!(Vec::from_iter(keys), expected, "group={}", ownership.group);
+        }
+    }
 }
 
 fn get_expected_snapshot(fixture: &Fixture, slot: Slot) -> StateMessage {

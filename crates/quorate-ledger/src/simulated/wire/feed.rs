@@ -9,6 +9,7 @@
 //! | 8 snapshot | slot (8), time (8), fee estimate (8), blockhash count (4), blockhashes (32 each, oldest first), accounts |
 //! | 9 update | slot (8), time (8), fee estimate (8), blockhash (32), accounts |
 //! | 10 block | slot (8), time (8), records, count (4), then per transaction: flags (1), signature (64), fee payer (32), intent key (16) |
+//! | 11 subscribe to one group's blocks | first slot (8), group (4), partitions (512); see [`Block::select_owned`] |
 //!
 //! A time is the block's timestamp in Unix milliseconds. Records are a count (4), then each [`encode_record`].
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
@@ -20,7 +21,7 @@ use std::io::{self, Read};
 
 use bytes::{Buf, BufMut, Bytes};
 use quorate_transaction::{Account, Address, Hash, SlotUpdate, Snapshot};
-use quorate_types::{Execution, ExecutionError, IntentKey, Signature, Slot};
+use quorate_types::{Execution, ExecutionError, GroupId, IntentKey, Ownership, PartitionSet, Signature, Slot};
 
 use super::record::MIN_RECORD_BYTES;
 use super::{DecodeError, Hello, WIRE_VERSION, decode_record, encode_record, take_array, take_kind, take_slice};
@@ -36,18 +37,20 @@ const RESUME_STATE_KIND: u8 = 7;
 const SNAPSHOT_KIND: u8 = 8;
 const UPDATE_KIND: u8 = 9;
 const BLOCK_KIND: u8 = 10;
+const SUBSCRIBE_OWNED_BLOCKS_KIND: u8 = 11;
 const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
 const ERROR_FLAG: u8 = 4;
 const SOLANA_SLOT_FLAG: u8 = 8;
 const FEE_FLAG: u8 = 16;
 
-/// A subscriber sends one of the first three frames; the ledger sends the others.
+/// A subscriber sends one of the first four frames; the ledger sends the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FeedFrame {
     SubscribeState,
     ResumeState { known_slot: Slot },
     SubscribeBlocks { from_slot: Slot },
+    SubscribeOwnedBlocks { from_slot: Slot, ownership: Box<Ownership> },
     Snapshot(Snapshot),
     Update(SlotUpdate),
     Block(Block),
@@ -68,6 +71,12 @@ impl FeedFrame {
             Self::SubscribeBlocks { from_slot } => {
                 output.put_u8(SUBSCRIBE_BLOCKS_KIND);
                 output.put_u64_le(*from_slot);
+            }
+            Self::SubscribeOwnedBlocks { from_slot, ownership } => {
+                output.put_u8(SUBSCRIBE_OWNED_BLOCKS_KIND);
+                output.put_u64_le(*from_slot);
+                output.put_u32_le(ownership.group.0);
+                output.put_slice(&ownership.partitions.to_bytes());
             }
             Self::Snapshot(snapshot) => {
                 output.put_u8(SNAPSHOT_KIND);
@@ -108,6 +117,13 @@ impl FeedFrame {
             SUBSCRIBE_STATE_KIND => Self::SubscribeState,
             RESUME_STATE_KIND => Self::ResumeState { known_slot: input.try_get_u64_le()? },
             SUBSCRIBE_BLOCKS_KIND => Self::SubscribeBlocks { from_slot: input.try_get_u64_le()? },
+            SUBSCRIBE_OWNED_BLOCKS_KIND => Self::SubscribeOwnedBlocks {
+                from_slot: input.try_get_u64_le()?,
+                ownership: Box::new(Ownership {
+                    group: GroupId(input.try_get_u32_le()?),
+                    partitions: PartitionSet::from_bytes(take_array(input)?),
+                }),
+            },
             SNAPSHOT_KIND => Self::Snapshot(Snapshot {
                 slot: input.try_get_u64_le()?,
                 time_ms: input.try_get_u64_le()?,

@@ -1,72 +1,46 @@
 //! One SDK client, and the translation of its results into history records.
 
-use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quorate_client::{
-    ApiError, BackupTransport, Client, ClientError, ClientOptions, Connection, Connector, ErrorCode, FinalAnswer,
-    FireOptions, Intent, IntentStatus, Observer,
+    ApiError, BackupTransport, Client, ClientError, ClientOptions, ErrorCode, FinalAnswer, FireOptions, Intent,
+    IntentStatus, Observer,
 };
-use quorate_config::{ClientConfig, Topology};
+use quorate_cluster::Groups;
+use quorate_config::ClientConfig;
 use quorate_types::{RefusalReason, Slot};
-use tokio::net::TcpStream;
 
 use super::Protocol;
-use super::bot_thread::PreciseTimer;
 use super::call_table::{CallId, CallTable};
 use super::http::HttpTransport;
-use super::local_link::LocalLink;
 use crate::load::history::{Attempt, Response, SignaturePrefix};
 
 /// How long a bot follows a trigger. It covers the expiry of signed bytes; the drain resolves what remains.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const QUERY_WAIT: Duration = Duration::from_secs(5);
 
-/// Returns the SDK's options for a bot in the region, with the endpoints in the order of the executor indexes.
+/// Returns the SDK's options for a bot in the region, with the endpoints in the order of the executor numbers.
 pub(super) fn create_options(
     config: &ClientConfig,
-    topology: &Topology,
+    groups: &Groups,
     region_index: usize,
 ) -> anyhow::Result<ClientOptions> {
     let mut options = ClientOptions::from_config(config)?;
-    options.endpoints.sort_by_key(|endpoint| topology.find_executor(&endpoint.name));
+    options.endpoints.sort_by_key(|endpoint| groups.find_executor(&endpoint.name));
     let names: Vec<_> = options.endpoints.iter().map(|endpoint| endpoint.name.clone()).collect();
+    let topology = &groups.get_topologies()[0];
     let expected_names = topology.get_executor_names();
+    // The SDK finds the other executors of several groups by itself.
+    let are_seeds = groups.get_topologies().len() > 1 && names.iter().all(|name| groups.find_executor(name).is_some());
     ensure!(
-        names == expected_names,
+        names == expected_names || are_seeds,
         "the client's endpoints are {names:?}; the topology's executors are {expected_names:?}"
     );
     options.region = Some(topology.get_region_name(region_index).to_owned());
     options.timeout = CALL_TIMEOUT;
     Ok(options)
-}
-
-/// Connects to the region's own executors at `direct_addresses` through a [`LocalLink`], and to the others at their URLs.
-pub(super) fn create_connector(
-    topology: &Topology,
-    region_index: usize,
-    direct_addresses: &[SocketAddr],
-    timer: Arc<PreciseTimer>,
-) -> Connector {
-    let create_route = |index: usize| {
-        let delay = Duration::from_secs_f64(topology.get_client_delay_ms(region_index, index) / 1e3);
-        (topology.get_executor_names()[index].clone(), (direct_addresses[index], delay))
-    };
-    let routes: HashMap<_, _> = topology.get_region_executors(region_index).iter().map(create_route).collect();
-    Arc::new(move |executor_name| {
-        let ((address, delay), timer) = (*routes.get(executor_name)?, timer.clone());
-        Some(Box::pin(async move {
-            timer.sleep_until(Instant::now() + 2 * delay).await;
-            let stream = TcpStream::connect(address).await?;
-            stream.set_nodelay(true)?;
-            // Linux always permits Reno. A default such as BBR would pace the deliveries.
-            socket2::SockRef::from(&stream).set_tcp_congestion(b"reno")?;
-            Ok(Box::new(LocalLink::new(stream, delay, timer)) as Box<dyn Connection>)
-        }))
-    })
 }
 
 pub(super) struct Bot {

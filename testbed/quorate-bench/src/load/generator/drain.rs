@@ -36,7 +36,7 @@ const RECOVERY_S: f64 = 5.0;
 pub struct RereadWindow {
     pub start_us: i64,
     pub end_us: i64,
-    /// The executors that the fault hit, which are asked in preference.
+    /// The indexes of the executors that the fault hit in any group, which are asked in preference.
     pub executors: ExecutorSet,
     /// Whether the answers were the last before the fault, which are the likeliest to be lost.
     pub is_onset: bool,
@@ -45,10 +45,11 @@ pub struct RereadWindow {
 impl RereadWindow {
     /// Returns two windows per fault: the answers just before it (since the snapshot, for a rollback), and those
     /// during it and the recovery.
-    pub fn list_for_faults(workload: &Workload, origin_us: i64) -> Vec<Self> {
+    pub fn list_for_faults(workload: &Workload, origin_us: i64) -> anyhow::Result<Vec<Self>> {
+        let groups = workload.to_groups()?;
         let list_windows = |scheduled: &ScheduledFault| {
-            let targets = scheduled.fault.targets.iter().filter_map(|name| workload.topology.find_executors(name));
-            let executors = targets.fold(ExecutorSet::EMPTY, |all, executors| all | executors);
+            let targets = groups.resolve_names("targets", &scheduled.fault.targets)?;
+            let executors = targets.into_iter().map(|number| groups.split_number(number).1).collect();
             let create_window = |start_s, end_s, is_onset| {
                 let [start_us, end_us] = [start_s, end_s].map(|time_s| origin_us + convert_seconds_to_us(time_s));
                 Self { start_us, end_us, executors, is_onset }
@@ -57,12 +58,12 @@ impl RereadWindow {
                 FaultKind::Rollback { snapshot_at_s } => snapshot_at_s,
                 _ => scheduled.at_s,
             };
-            [
+            anyhow::Ok([
                 create_window(onset_s - ONSET_S, scheduled.at_s + ONSET_S / 2.0, true),
                 create_window(scheduled.at_s, workload.get_fault_end_s(scheduled) + RECOVERY_S, false),
-            ]
+            ])
         };
-        workload.faults.iter().flat_map(list_windows).collect()
+        Ok(workload.faults.iter().map(list_windows).collect::<anyhow::Result<Vec<_>>>()?.concat())
     }
 }
 

@@ -12,11 +12,10 @@ mod call_table;
 mod drain;
 mod http;
 mod http_connector;
-mod local_datagrams;
 mod local_link;
+mod local_network;
 mod pacer;
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -25,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 pub use drain::{DrainPlan, RereadWindow};
+pub use local_network::LocalAddresses;
 use quorate_config::{ClientConfig, Settings, Token};
 use quorate_scheduling::get_process_cpu_count;
 use quorate_simulated_ledger::market::Market;
@@ -66,8 +66,8 @@ pub struct GeneratorSettings<'a> {
     pub client_configs: Vec<Option<ClientConfig>>,
     /// One for each bot, in place of the configuration's token, or none.
     pub bot_tokens: Vec<Token>,
-    /// By executor index, its own API address, if the cluster runs behind the emulator. Bots of its region then connect to that address, and emulate the link's delay themselves.
-    pub direct_addresses: Option<Vec<SocketAddr>>,
+    /// Present if the cluster runs behind the emulator.
+    pub local_addresses: Option<LocalAddresses>,
     pub protocol: Protocol,
     pub clock: Clock,
 }
@@ -93,32 +93,29 @@ pub struct Run {
 impl Generator {
     /// Returns once every bot has a pin.
     pub fn connect(settings: GeneratorSettings) -> anyhow::Result<Self> {
-        let GeneratorSettings { workload, client_configs, bot_tokens, direct_addresses, protocol, clock } = settings;
+        let GeneratorSettings { workload, client_configs, bot_tokens, local_addresses, protocol, clock } = settings;
         let bot_count = client_configs.iter().flatten().count() * workload.load.clients_per_region;
         let threads: Vec<_> =
             (0..choose_thread_count(workload, bot_count)?).map(BotThread::start).collect::<Result<_, _>>()?;
 
-        let connect_sockets = |_| local_datagrams::connect_sockets(direct_addresses.as_deref().unwrap_or_default());
-        let datagram_sockets = threads.iter().map(connect_sockets).collect::<Result<Vec<_>, _>>()?;
-
+        let groups = workload.to_groups()?;
         let history = Arc::new(OnceLock::new());
         let (mut bots, mut bot_tokens) = (Vec::new(), bot_tokens.into_iter());
         for (region_index, config) in client_configs.iter().enumerate() {
             let mut connecting = Vec::new();
             if let Some(config) = config {
+                let create_transports = |thread: &BotThread| {
+                    let create =
+                        |addresses| local_network::create_transports(&groups, addresses, region_index, &thread.timer);
+                    local_addresses.as_ref().map(create).transpose()
+                };
+                let transports = threads.iter().map(create_transports).collect::<Result<Vec<_>, _>>()?;
                 for bot_index in 0..workload.load.clients_per_region {
                     let thread_index = (bots.iter().map(Vec::len).sum::<usize>() + bot_index) % threads.len();
                     let calls = call_table::CallTable::new(region_index as u8, clock, history.clone());
-                    let mut options = bot::create_options(config, &workload.topology, region_index)?;
+                    let mut options = bot::create_options(config, &groups, region_index)?;
                     options.token = bot_tokens.next().unwrap_or(options.token);
-                    let timer = &threads[thread_index].timer;
-                    options.connector = direct_addresses.as_ref().map(|addresses| {
-                        bot::create_connector(&workload.topology, region_index, addresses, timer.clone())
-                    });
-                    let sockets = &datagram_sockets[thread_index];
-                    options.datagram_sender = direct_addresses.as_ref().map(|_| {
-                        local_datagrams::create_sender(&workload.topology, region_index, sockets, timer.clone())
-                    });
+                    (options.connector, options.datagram_sender) = transports[thread_index].clone().unzip();
                     connecting.push(threads[thread_index].runtime.spawn(Bot::connect(
                         options,
                         protocol,

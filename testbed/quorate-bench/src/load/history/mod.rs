@@ -15,6 +15,8 @@ pub use writer::{HistorySender, HistoryWriter};
 
 use std::fmt::Write;
 
+use quorate_cluster::Groups;
+use quorate_types::{IntentKey, PartitionMap};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -54,11 +56,19 @@ impl Header {
         }
     }
 
-    /// Returns `attempt` as a JSON object, for tools that do not read the binary format.
-    pub fn format_attempt(&self, attempt: &Attempt) -> serde_json::Value {
-        let topology = &self.workload.topology;
+    /// Returns `attempt` as a JSON object, for tools that do not read the binary format. The other parameters are
+    /// those of the workload.
+    pub fn format_attempt(
+        &self,
+        attempt: &Attempt,
+        groups: &Groups,
+        partition_map: &PartitionMap,
+    ) -> serde_json::Value {
+        let intent_id = self.to_intent_id(attempt);
+        let owner = partition_map.find_owner(IntentKey::from_intent_id(&intent_id));
+        let topology = &groups.get_topologies()[owner.0 as usize];
         let mut object = json!({
-            "intent_id": self.to_intent_id(attempt),
+            "intent_id": intent_id,
             "purpose": attempt.purpose,
             "region": topology.get_region_names().nth(attempt.region_index.into()),
             "scheduled_at_us": attempt.scheduled_at_us,

@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Context;
-use quorate_cluster::ScheduledFault;
+use quorate_cluster::{Groups, ScheduledFault};
 use quorate_config::Topology;
+use quorate_types::PartitionMap;
 use serde::{Deserialize, Serialize};
 
 /// A workload. In a file `topology` is a name or a path; after [`Workload::parse`] it is the topology itself.
@@ -30,12 +31,19 @@ pub struct Workload<T = Topology> {
     pub warmup_s: f64,
     pub duration_s: f64,
     pub topology: T,
+    /// Each group has the topology's executors.
+    #[serde(default = "get_default_group_count")]
+    pub group_count: usize,
     #[serde(default)]
     pub load: Load,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<ScheduledFault>,
+}
+
+fn get_default_group_count() -> usize {
+    1
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,12 +131,21 @@ impl Workload {
 
     /// Parses and validates a workload. A topology path resolves against `base_directory`.
     pub fn parse(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
-        let Workload::<String> { name, seed, warmup_s, duration_s, topology, load, phases, faults } =
+        let Workload::<String> { name, seed, warmup_s, duration_s, topology, group_count, load, phases, faults } =
             quorate_config::parse_toml(text)?;
         let topology = Topology::resolve(&topology, base_directory)?;
-        let workload = Self { name, seed, warmup_s, duration_s, topology, load, phases, faults };
+        let workload = Self { name, seed, warmup_s, duration_s, topology, group_count, load, phases, faults };
         workload.validate()?;
         Ok(workload)
+    }
+
+    pub fn to_groups(&self) -> anyhow::Result<Groups> {
+        Groups::new(&self.topology, self.group_count)
+    }
+
+    /// Returns the map of a new cluster.
+    pub fn to_partition_map(&self) -> PartitionMap {
+        PartitionMap::from_group_count(self.group_count)
     }
 
     pub fn get_region_count(&self) -> usize {

@@ -16,6 +16,9 @@ pub struct WorkloadOverrides {
     /// Replaces the topology: a built-in name or a file. Region shares and fault targets carry over by position.
     #[arg(long, value_name = "NAME_OR_FILE")]
     pub topology: Option<String>,
+    /// Replaces the number of groups. They share the rate.
+    #[arg(long, value_name = "N")]
+    pub group_count: Option<usize>,
     /// Scales all phases so that the highest has this many intents per second.
     #[arg(long)]
     pub rate: Option<f64>,
@@ -30,6 +33,7 @@ pub struct WorkloadOverrides {
 impl WorkloadOverrides {
     pub fn apply(&self, mut workload: Workload) -> anyhow::Result<Workload> {
         workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.group_count = self.group_count.unwrap_or(workload.group_count);
         workload.warmup_s = self.warmup_s.unwrap_or(workload.warmup_s);
         if let Some(name_or_path) = &self.topology {
             replace_topology(&mut workload, Topology::resolve(name_or_path, Path::new("."))?);

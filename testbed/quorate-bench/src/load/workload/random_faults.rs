@@ -25,6 +25,7 @@ const REFILL_RATE: f64 = 300_000.0;
 /// Returns the text of a workload file. `topology_name` is a built-in name or a path.
 pub fn generate_random_workload(seed: u64, topology_name: &str, rate: f64, duration_s: f64) -> anyhow::Result<String> {
     let mut workload = Workload {
+        group_count: 1,
         name: format!("random-faults-{seed}"),
         seed,
         warmup_s: WARMUP_S,
@@ -42,9 +43,9 @@ pub fn generate_random_workload(seed: u64, topology_name: &str, rate: f64, durat
     };
     workload.validate()?;
     workload.faults = draw_faults(&workload, rate);
-    let Workload { name, warmup_s, load, phases, faults, .. } = workload;
+    let Workload { name, warmup_s, group_count, load, phases, faults, .. } = workload;
     let topology = topology_name.to_owned();
-    Ok(toml::to_string(&Workload { name, seed, warmup_s, duration_s, topology, load, phases, faults })?)
+    Ok(toml::to_string(&Workload { name, seed, warmup_s, duration_s, topology, group_count, load, phases, faults })?)
 }
 
 fn draw_faults(workload: &Workload, rate: f64) -> Vec<ScheduledFault> {

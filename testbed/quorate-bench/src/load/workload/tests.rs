@@ -72,6 +72,7 @@ fn errors_name_the_key_and_the_value() {
 fn overrides_scale_truncate_and_rename() {
     let workload = parse_workload(include_str!("../../../../../workloads/one-executor-fails.toml")).unwrap();
     let overrides = WorkloadOverrides {
+        group_count: None,
         seed: Some(99),
         topology: Some("atlantic".into()),
         rate: Some(500.0),

@@ -65,6 +65,7 @@ impl Workload {
     }
 
     fn validate_faults(&self) -> Result<()> {
+        let groups = self.to_groups()?;
         for (index, scheduled) in self.faults.iter().enumerate() {
             check_range(format!("fault[{index}].at_s"), scheduled.at_s, 0.0..=self.duration_s)?;
             ensure!(
@@ -75,8 +76,7 @@ impl Workload {
             if let FaultKind::Rollback { snapshot_at_s } = scheduled.fault.kind {
                 check_range(format!("fault[{index}].snapshot_at_s"), snapshot_at_s, -self.warmup_s..=scheduled.at_s)?;
             }
-            quorate_cluster::check_fault(&self.topology, &scheduled.fault)
-                .with_context(|| format!("fault[{index}]"))?;
+            quorate_cluster::check_fault(&groups, &scheduled.fault).with_context(|| format!("fault[{index}]"))?;
         }
         Ok(())
     }

@@ -93,6 +93,7 @@ fn draw_workload(random: &mut ChaCha8Rng, seed: u64) -> Workload {
     };
     let duration_s = DURATION_US as f64 / 1e6;
     Workload {
+        group_count: 1,
         name: String::new(),
         seed,
         warmup_s: 0.6,

@@ -1,0 +1,104 @@
+//! How the bots of one thread and region reach the executors of a local cluster.
+//!
+//! They connect directly to those of their own region, and emulate that delay on their thread. The emulator relays the rest.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+use std::time::{Duration, Instant};
+
+use quorate_client::{Connection, Connector, DatagramSender};
+use quorate_cluster::{ExecutorNumber, Groups};
+use tokio::net::TcpStream;
+
+use super::bot_thread::PreciseTimer;
+use super::local_link::LocalLink;
+
+/// The API addresses of a cluster that runs behind the emulator.
+pub struct LocalAddresses {
+    /// By executor number.
+    pub direct: Vec<SocketAddr>,
+    /// The emulator's, by region index and executor number.
+    pub relayed: Vec<Vec<SocketAddr>>,
+}
+
+struct Route {
+    address: SocketAddr,
+    /// `None` if the emulator adds it.
+    delay: Option<Duration>,
+    /// The bots share it, so that its state stays in the CPU's cache.
+    socket: UdpSocket,
+}
+
+impl Route {
+    fn send_datagram(&self, bytes: &[u8]) {
+        // The first call may only report that an earlier datagram found a closed port. After that, the datagram is lost.
+        _ = self.socket.send(bytes).or_else(|_| self.socket.send(bytes));
+    }
+
+    async fn open_stream(&self, timer: Arc<PreciseTimer>) -> io::Result<Box<dyn Connection>> {
+        if let Some(delay) = self.delay {
+            timer.sleep_until(Instant::now() + 2 * delay).await;
+        }
+        let stream = TcpStream::connect(self.address).await?;
+        stream.set_nodelay(true)?;
+        // Linux always permits Reno. A default such as BBR would pace the deliveries.
+        socket2::SockRef::from(&stream).set_tcp_congestion(b"reno")?;
+        Ok(match self.delay {
+            Some(delay) => Box::new(LocalLink::new(stream, delay, timer)),
+            None => Box::new(stream),
+        })
+    }
+}
+
+/// Waking it sends it.
+struct DelayedDatagram {
+    route: Arc<Route>,
+    bytes: Vec<u8>,
+}
+
+impl Wake for DelayedDatagram {
+    fn wake(self: Arc<Self>) {
+        self.route.send_datagram(&self.bytes);
+    }
+}
+
+pub(super) fn create_transports(
+    groups: &Groups,
+    addresses: &LocalAddresses,
+    region_index: usize,
+    timer: &Arc<PreciseTimer>,
+) -> io::Result<(Connector, DatagramSender)> {
+    let create_route = |number: ExecutorNumber| {
+        let (group_index, index) = groups.split_number(number);
+        let topology = &groups.get_topologies()[group_index];
+        let is_local = topology.get_region_index(index) == region_index;
+        let address = if is_local { addresses.direct[number] } else { addresses.relayed[region_index][number] };
+        let delay = is_local.then(|| Duration::from_secs_f64(topology.get_client_delay_ms(region_index, index) / 1e3));
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        socket.connect(address).map(|()| Arc::new(Route { address, delay, socket }))
+    };
+    let routes = (0..groups.get_executor_count()).map(create_route).collect::<io::Result<Vec<_>>>()?;
+    let names = groups.get_topologies().iter().flat_map(|topology| topology.get_executor_names());
+    let routes_by_name: HashMap<_, _> = names.cloned().zip(routes.clone()).collect();
+
+    let (stream_timer, timer) = (timer.clone(), timer.clone());
+    let connector: Connector = Arc::new(move |executor_name| {
+        let (route, timer) = (routes_by_name.get(executor_name)?.clone(), stream_timer.clone());
+        Some(Box::pin(async move { route.open_stream(timer).await }))
+    });
+    let datagram_sender: DatagramSender = Arc::new(move |number, bytes| {
+        let route = &routes[number];
+        match route.delay {
+            Some(delay) => {
+                let datagram = DelayedDatagram { route: route.clone(), bytes: bytes.to_vec() };
+                timer.wake_at(Instant::now() + delay, Waker::from(Arc::new(datagram)));
+            }
+            None => route.send_datagram(bytes),
+        }
+        true
+    });
+    Ok((connector, datagram_sender))
+}
