@@ -31,6 +31,21 @@ The first two tests passed with their mutations too. The simulator silently turn
 | A new length is a new cap | Simplest, but two caps land in the hour of the change, which neither document permits. |
 | A period continues the newest used one that it overlaps | No date exists. A longer period extends the present count instead of waiting for its end. **Chosen.** |
 
+## A period that never ended
+
+A tester (a model) wiped five disks in turn under `period_s = 5`, and the caps then refused nearly everything in every later period. We suspected the rule for lost disks.
+Five successive wipes alone pass, in the simulator and in every run on `dev`, and the tester's recorder is lost. The simulator has found one cause of that
+symptom, which is as old as the report: the end of a period, which each executor took from **its own** document when it reserved.
+A wiped executor starts with the operator's first document, whose `period_s` is 86,400 by default, and restores its peers' reservations before it has stored theirs. The latest end
+wins in every report, so that period lasted until midnight. An executor that reserved for a first cap before it had the document did the same without any fault.
+
+| Option | Result |
+| --- | --- |
+| Only an active executor with the cap sets an end | A restored reservation then has none, so a shorter period can apply early. |
+| The claim names the end | One more varint per claim or batch. No executor's own document dates another's claim. **Chosen.** |
+
+The seeds missed it because simulated documents had no content. One seed in nine now has documents with caps, and successive wipes. Of the first 150, 55 failed before the fix and none after it.
+
 ## The seeds
 
 We expected one cause, and found two.

@@ -79,9 +79,9 @@ impl Accounts {
     /// Reserves all of `claims` or none, as if they were of different intents that have no reservation yet. The caller adds
     /// each to its intent's [`Reservations`].
     pub fn try_reserve_batch(&mut self, claims: &[&Claim], expiry_slot: Slot) -> bool {
-        let mut periods = claims.iter().filter(|claim| !claim.ranges.is_empty()).map(|claim| claim.period_start_s);
-        let Some(period_start_s) = periods.next() else { return true };
-        periods.all(|start_s| start_s == period_start_s)
-            && merge_ranges(claims).is_some_and(|ranges| self.try_reserve_ranges(period_start_s, &ranges, expiry_slot))
+        let mut periods = claims.iter().filter(|claim| !claim.ranges.is_empty()).map(|claim| claim.get_period());
+        let Some(period) = periods.next() else { return true };
+        periods.all(|other| other == period)
+            && merge_ranges(claims).is_some_and(|ranges| self.try_reserve_ranges(period, &ranges, expiry_slot))
     }
 }

@@ -181,7 +181,7 @@ impl Accounts {
             })
         })?;
         claimed.sort_unstable();
-        Some(Claim::new(attempt, charge.period_start_s, claimed))
+        Some(Claim::new(attempt, self.find_claimed_period(charge), claimed))
     }
 }
 

@@ -234,14 +234,15 @@ impl Accounts {
     /// Reserves the units of `claim` if they lie within their caps, and no other intent has reserved or spent one here.
     /// `held` are the intent's reservations.
     fn try_reserve(&mut self, claim: &Claim, expiry_slot: Slot, held: &Reservations) -> bool {
-        let Claim { period_start_s, ranges, .. } = claim;
-        self.exclude_reservations(held, |accounts| accounts.try_reserve_ranges(*period_start_s, ranges, expiry_slot))
+        self.exclude_reservations(held, |accounts| {
+            accounts.try_reserve_ranges(claim.get_period(), &claim.ranges, expiry_slot)
+        })
     }
 
     /// `ranges` are sorted and disjoint.
-    fn try_reserve_ranges(&mut self, period_start_s: u64, ranges: &[ClaimedRange], expiry_slot: Slot) -> bool {
+    fn try_reserve_ranges(&mut self, period: Range<u64>, ranges: &[ClaimedRange], expiry_slot: Slot) -> bool {
         let is_free = ranges.chunk_by(|left, right| left.cap == right.cap).all(|ranges| {
-            let id = AccountId { period_start_s, cap: ranges[0].cap };
+            let id = AccountId { period_start_s: period.start, cap: ranges[0].cap };
             let (maximum, may_reserve) = (self.get_maximum(id.cap), self.may_reserve(id, expiry_slot));
             self.open_account(id).is_some_and(|account| {
                 may_reserve
@@ -253,19 +254,19 @@ impl Accounts {
             })
         });
         if is_free {
-            self.add_reservation(period_start_s, ranges, expiry_slot);
+            self.add_reservation(period, ranges, expiry_slot);
         }
         is_free
     }
 
-    fn add_reservation(&mut self, period_start_s: u64, ranges: &[ClaimedRange], expiry_slot: Slot) {
+    fn add_reservation(&mut self, period: Range<u64>, ranges: &[ClaimedRange], expiry_slot: Slot) {
         for range in ranges {
-            if let Some(account) = self.open_account(AccountId { period_start_s, cap: range.cap }) {
+            if let Some(account) = self.open_account(AccountId { period_start_s: period.start, cap: range.cap }) {
                 account.reserved.insert(range.to_units());
                 account.reserved_slot = account.reserved_slot.max(expiry_slot);
             }
         }
-        self.periods.record_reservation(period_start_s);
+        self.periods.record_reservation(period);
     }
 
     /// Calls `evaluate` while the units of `held` are not reserved. At most one claim of an intent is needed, so its
@@ -276,7 +277,7 @@ impl Accounts {
         }
         let result = evaluate(self);
         for Reservation { claim, expiry_slot, .. } in held.iter() {
-            self.add_reservation(claim.period_start_s, &claim.ranges, *expiry_slot);
+            self.add_reservation(claim.get_period(), &claim.ranges, *expiry_slot);
         }
         result
     }

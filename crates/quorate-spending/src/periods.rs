@@ -13,7 +13,8 @@ use crate::Accounts;
 /// What all accounts with one start have in common.
 #[derive(Clone, Copy, Debug, Default)]
 struct Period {
-    /// The latest end by the schedule of an executor that has reserved in the period. It is zero until one is known.
+    /// The latest end that a reserved claim names, and never one by this executor's own document, which may be outdated. It is
+    /// zero only after a migration, until the first document is read.
     end_s: u64,
     has_spent_units: bool,
     has_reserved_units: bool,
@@ -89,12 +90,12 @@ impl Periods {
         self.by_start.get(&start_s).map_or(0, |period| period.end_s)
     }
 
-    pub fn record_reservation(&mut self, start_s: u64) {
-        let (end_s, period) = (self.schedule.find_period(start_s).end, self.by_start.entry(start_s).or_default());
-        (period.end_s, period.has_reserved_units) = (period.end_s.max(end_s), true);
+    pub fn record_reservation(&mut self, claimed: Range<u64>) {
+        let period = self.by_start.entry(claimed.start).or_default();
+        (period.end_s, period.has_reserved_units) = (period.end_s.max(claimed.end), true);
     }
 
-    /// `end_s` is that of a peer or of the log, or else zero.
+    /// `end_s` is that of a peer or of the log, or else a lower bound.
     pub fn record_spending(&mut self, start_s: u64, end_s: u64) {
         let period = self.by_start.entry(start_s).or_default();
         (period.end_s, period.has_spent_units) = (period.end_s.max(end_s), true);
@@ -107,6 +108,13 @@ impl Accounts {
         if !charge.is_empty() {
             charge.period_start_s = self.periods.find_period(charge.period_start_s).start;
         }
+    }
+
+    /// Returns the period of this executor's claim for `charge`. A document that lacks one of its caps says nothing of the end.
+    pub(crate) fn find_claimed_period(&self, charge: &Charge) -> Range<u64> {
+        let start_s = charge.period_start_s;
+        let has_caps = charge.amounts.iter().all(|(cap, _)| self.caps.contains_key(cap));
+        start_s..if has_caps { self.periods.schedule.find_period(start_s).end } else { start_s + 1 }
     }
 
     /// Forgets the use of the periods whose units were all released or dropped.

@@ -94,7 +94,7 @@ impl Reservations {
     pub fn restore_reservation(&mut self, accounts: &mut Accounts, reservation: &Reservation) {
         if !self.entries.iter().any(|entry| entry.stage == Stage::Restored && entry.reservation == *reservation) {
             accounts.add_reservation(
-                reservation.claim.period_start_s,
+                reservation.claim.get_period(),
                 &reservation.claim.ranges,
                 reservation.expiry_slot,
             );

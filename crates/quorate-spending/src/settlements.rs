@@ -81,7 +81,7 @@ impl Settlements {
                         account.reserved.remove(range.clone());
                     }
                     account.spend_units([range], expiry_slot);
-                    accounts.periods.record_spending(id.period_start_s, 0);
+                    accounts.periods.record_spending(id.period_start_s, id.period_start_s + 1);
                 }
                 Change::Release => {
                     // The peers may release them a round trip later.

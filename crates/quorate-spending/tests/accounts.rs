@@ -60,12 +60,12 @@ impl Executor {
     }
 
     fn try_reserve(&self, units: Range<u64>, expiry_slot: Slot) -> Option<Reservations> {
-        self.try_reserve_in_period(0, units, expiry_slot)
+        self.try_reserve_in_period(0..86_400, units, expiry_slot)
     }
 
-    fn try_reserve_in_period(&self, period_start_s: u64, units: Range<u64>, expiry_slot: Slot) -> Option<Reservations> {
+    fn try_reserve_in_period(&self, period: Range<u64>, units: Range<u64>, expiry_slot: Slot) -> Option<Reservations> {
         let range = ClaimedRange { cap: BUDGET.to_cap_id(), start: units.start, length: units.end - units.start };
-        let claim = Claim::new(0, period_start_s, [range][..].into());
+        let claim = Claim::new(0, period, [range][..].into());
         let (number, check) = (claim.number, decode_value(&mut &[0; 8][..]).unwrap());
         let reservation = Reservation { check, signature_head: (&SIGNATURE).into(), expiry_slot, claim };
         let mut reservations = Reservations::default();
@@ -298,10 +298,11 @@ fn open_reservation_keeps_an_overlapping_period_from_admitting_a_second_cap() {
             executor.meter.set_caps(PeriodCaps { schedule: quorate_types::PeriodSchedule { period_s }, caps });
         };
         set_period(period_s);
-        let _open = executor.try_reserve_in_period(start_s, 0..1, EXPIRY_SLOT).unwrap();
+        let _open = executor.try_reserve_in_period(start_s..start_s + period_s, 0..1, EXPIRY_SLOT).unwrap();
         set_period(new_period_s);
-        assert!(executor.try_reserve_in_period(new_start_s, 0..1, EXPIRY_SLOT).is_none(), "period_s={period_s}");
-        assert!(executor.try_reserve_in_period(200, 0..1, EXPIRY_SLOT).is_some(), "period_s={period_s}");
+        let try_reserve = |start_s| executor.try_reserve_in_period(start_s..start_s + new_period_s, 0..1, EXPIRY_SLOT);
+        assert!(try_reserve(new_start_s).is_none(), "period_s={period_s}");
+        assert!(try_reserve(200).is_some(), "period_s={period_s}");
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Claim {
     /// Its attempt is above that of every claim of the intent that the issuer knew.
     pub number: ClaimNumber,
     pub period_start_s: u64,
+    /// The time from that start to the end of the period by the issuer's document, or 1 if that lacks one of the caps.
+    pub period_length_s: u64,
     /// Sorted, disjoint and not empty.
     pub ranges: SmallVec<[ClaimedRange; 4]>,
 }
@@ -43,28 +45,37 @@ fn iter_words(ranges: &[ClaimedRange]) -> impl Iterator<Item = [u8; 8]> {
     ranges.iter().flat_map(|range| [range.cap.0, range.start, range.length]).map(u64::to_le_bytes)
 }
 
-fn compute_number(attempt: u8, period_start_s: u64, words: &[[u8; 8]]) -> ClaimNumber {
-    ClaimNumber::new(attempt, xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), period_start_s))
+fn compute_number(attempt: u8, period: &Range<u64>, words: &[[u8; 8]]) -> ClaimNumber {
+    let seed = period.start ^ period.end.rotate_left(32);
+    ClaimNumber::new(attempt, xxhash_rust::xxh3::xxh3_64_with_seed(words.as_flattened(), seed))
 }
 
 impl Claim {
     /// With this many ranges a claim still fits a fragmented packet.
     pub const MAX_RANGE_COUNT: usize = 256;
 
-    pub fn new(attempt: u8, period_start_s: u64, ranges: SmallVec<[ClaimedRange; 4]>) -> Self {
+    pub fn new(attempt: u8, period: Range<u64>, ranges: SmallVec<[ClaimedRange; 4]>) -> Self {
         let words: SmallVec<[_; 24]> = iter_words(&ranges).collect();
-        Self { number: compute_number(attempt, period_start_s, &words), period_start_s, ranges }
+        let number = compute_number(attempt, &period, &words);
+        Self { number, period_start_s: period.start, period_length_s: period.end - period.start, ranges }
+    }
+
+    pub fn get_period(&self) -> Range<u64> {
+        self.period_start_s..self.period_start_s.saturating_add(self.period_length_s)
     }
 
     /// Gives the `claims` of a batch's members, whose versions are `checks`, one number.
     pub fn share_number(claims: &mut [Self], checks: impl Iterator<Item = VoteCheck>) {
-        let Some(&Self { number, period_start_s, .. }) = claims.first() else { return };
+        let Some((attempt, period)) = claims.first().map(|first| (first.number.get_attempt(), first.get_period()))
+        else {
+            return;
+        };
         let mut words = Vec::with_capacity(14 * claims.len());
         for (claim, check) in claims.iter().zip(checks) {
             words.extend([check.to_bytes(), (claim.ranges.len() as u64).to_le_bytes()]);
             words.extend(iter_words(&claim.ranges));
         }
-        let number = compute_number(number.get_attempt(), period_start_s, &words);
+        let number = compute_number(attempt, &period, &words);
         claims.iter_mut().for_each(|claim| claim.number = number);
     }
 

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use crate::environment::Event;
 use crate::executor::Input;
-use crate::{History, World};
+use crate::{CapSettings, History, World};
 
 /// Up to two windows of chunks.
 const MAX_DOCUMENT_BYTES: usize = 50_000;
@@ -18,6 +18,8 @@ const MAX_DOCUMENT_BYTES: usize = 50_000;
 pub struct DocumentHistory {
     /// In the order of signing. The byte at index 0 of each is its index here.
     pub signed: Vec<Arc<HeldDocument>>,
+    /// The cap of each of `signed`.
+    pub caps: Vec<Option<CapSettings>>,
     /// Each time at which an executor found that no member lacks a document.
     pub applied: Vec<(u64, DocumentId)>,
     pub holdings: Vec<Holding>,
@@ -33,6 +35,11 @@ pub struct Holding {
 }
 
 impl DocumentHistory {
+    /// Returns the cap of `document`, or `None` for the first document.
+    pub(crate) fn find_cap(&self, document: &HeldDocument) -> Option<Option<CapSettings>> {
+        document.bytes.first().map(|&index| self.caps[usize::from(index)])
+    }
+
     fn descends_from(&self, id: DocumentId, ancestor: DocumentId) -> bool {
         let document = self.signed.iter().find(|document| document.lineage.id == id);
         id == ancestor || document.is_some_and(|own| own.lineage.ancestors.contains(&ancestor))
@@ -67,13 +74,21 @@ impl World {
         let id = DocumentId { version, hash: random.random() };
         let length = 1 + (random.random_range(0..MAX_DOCUMENT_BYTES) >> random.random_range(0..8));
         let bytes = (0..length).map(|offset| if offset == 0 { index } else { (offset % 251) as u8 }).collect();
-        self.environment
-            .history
-            .documents
-            .signed
-            .push(Arc::new(HeldDocument { lineage: DocumentLineage { id, ancestors }, bytes }));
+        let History { documents, cap, .. } = &mut self.environment.history;
+        documents.signed.push(Arc::new(HeldDocument { lineage: DocumentLineage { id, ancestors }, bytes }));
+        documents.caps.push(*cap);
         self.offer_last_document(targets);
         id
+    }
+
+    /// Calls [`World::apply_document`] for a document with `cap`, which later documents keep.
+    pub fn apply_cap(&mut self, targets: ExecutorSet, cap: CapSettings) -> DocumentId {
+        let history = &mut self.environment.history;
+        history.cap = Some(cap);
+        if !history.intents.is_empty() {
+            history.first_exact_period_s = u64::MAX;
+        }
+        self.apply_document(targets, false)
     }
 
     /// Repeats the last [`World::apply_document`] at `targets`.
@@ -96,7 +111,7 @@ impl World {
     }
 
     /// Puts a document that supersedes all others in force, if there are any, as an operator does after a fault.
-    pub(crate) fn settle_documents(&mut self, timeout_us: u64) -> Result<(), String> {
+    pub fn settle_documents(&mut self, timeout_us: u64) -> Result<(), String> {
         let all = self.get_settings().topology.get_all_executors();
         if self.get_history().documents.signed.is_empty() {
             return Ok(());

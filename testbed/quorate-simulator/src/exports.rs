@@ -60,7 +60,15 @@ impl History {
 }
 
 pub(crate) fn check_exports(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
-    if let [first, second, ..] = intent.exported_rows.as_slice() {
+    // No export shows the charge, which each executor computes under its own document.
+    let to_exported = |(_, row): &(_, Outcome)| {
+        let mut row = row.clone();
+        row.details.charge.take_if(|_| history.first_exact_period_s > 0);
+        row
+    };
+    if let [first, others @ ..] = intent.exported_rows.as_slice()
+        && let Some(second) = others.iter().find(|other| to_exported(other) != to_exported(first))
+    {
         return Err(format!("exported rows differ: {first:?} and {second:?}"));
     }
     if let Some((_, row)) = intent.exported_rows.first()

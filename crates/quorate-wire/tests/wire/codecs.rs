@@ -145,7 +145,11 @@ fn create_batch_claims(lengths: &[[u64; 2]], first_check: u8) -> Vec<(IntentKey,
             starts[index] += lengths[index];
             ClaimedRange { cap: CapId(index as u64), start: starts[index] - lengths[index], length: lengths[index] }
         };
-        Claim::new(0, 1_800_000_000, (0..2).filter(|&index| lengths[index] > 0).map(create_range).collect())
+        Claim::new(
+            0,
+            1_800_000_000..1_800_000_060,
+            (0..2).filter(|&index| lengths[index] > 0).map(create_range).collect(),
+        )
     };
     let mut claims = Vec::from_iter(lengths.iter().map(create_claim));
     let checks = (first_check..).map(|byte| quorate_wire::decode_value::<VoteCheck>(&mut &[byte; 8][..]).unwrap());

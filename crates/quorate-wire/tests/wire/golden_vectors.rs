@@ -113,7 +113,7 @@ fn create_summary() -> RequestSummary {
 }
 
 fn create_claim() -> Claim {
-    Claim::new(1, 18, [ClaimedRange { cap: CapId(1), start: 20, length: 19 }][..].into())
+    Claim::new(1, 18..27, [ClaimedRange { cap: CapId(1), start: 20, length: 19 }][..].into())
 }
 
 fn create_spent_units() -> SpentUnits {

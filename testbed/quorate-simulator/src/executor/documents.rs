@@ -45,10 +45,11 @@ impl Process {
         self.schedule_input(environment, delay_us, Input::Document { document, is_awaited: false });
     }
 
-    pub(super) fn adopt_document(&self, document: Arc<HeldDocument>, is_awaited: bool) {
+    pub(super) fn adopt_document(&self, environment: &Environment, document: Arc<HeldDocument>, is_awaited: bool) {
         let (id, present_id) = (document.lineage.id, self.get_disk().document.lineage.id);
         if id != present_id && document.lineage.covers(present_id) {
             self.get_disk().document = Arc::clone(&document);
+            self.set_cap(environment.history.documents.find_cap(&document).flatten());
             self.node.set_document(document);
         }
         if is_awaited {

@@ -46,7 +46,7 @@ impl Process {
     }
 
     pub(super) fn start_repairs(&self) {
-        if self.node.get_driver().get_machine().settings.cap.is_some() {
+        if self.node.get_driver().get_machine().settings.may_have_cap() {
             self.spawn(async |node| node.run_spending_sums().await);
         }
         self.spawn(async |node| node.run_gap_lookups().await);

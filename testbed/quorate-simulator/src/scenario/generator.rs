@@ -35,6 +35,8 @@ const LAYOUTS: [&[usize]; 12] = [
 const CHAIN_SEED_PERIOD: u64 = 5;
 /// One in this many seeds has tokens, compute-unit prices and a cap.
 const TOKEN_SEED_PERIOD: u64 = 3;
+/// One in this many seeds, all of which have a cap, changes it and loses one disk after another.
+const CAP_CHANGE_SEED_PERIOD: u64 = 3 * TOKEN_SEED_PERIOD;
 /// Every seed that is a multiple of this number runs without the retention's grace, so that more intents meet the floor.
 const NO_GRACE_SEED_PERIOD: u64 = 2;
 /// One in this many seeds has cluster documents.
@@ -72,6 +74,9 @@ impl Scenario {
         let mut scenario = Self::generate_without_batches(seed);
         if seed % BATCH_SEED_PERIOD < BATCH_SEED_COUNT {
             scenario.add_batches();
+        }
+        if seed % CAP_CHANGE_SEED_PERIOD == 4 {
+            scenario.add_cap_changes();
         }
         scenario
     }

@@ -1,6 +1,7 @@
 //! A timeline of triggers and faults, followed by a healthy period and the checkers.
 
 mod batches;
+mod cap_changes;
 mod episodes;
 mod generator;
 mod phases;
@@ -10,7 +11,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use quorate_types::{Answer, ExecutorSet};
 
 use crate::checkers::{CLOCK_ERROR_US, Guarantee, Violation, check_history};
-use crate::{Fault, History, MS, SECOND, Settings, Trigger, World};
+use crate::{CapSettings, Fault, History, MS, SECOND, Settings, Trigger, World};
 
 /// Intent numbers from here on belong to the healthy period.
 const PROBE_INTENT_NUMBER: u64 = 1 << 32;
@@ -24,6 +25,11 @@ pub enum Step {
         targets: ExecutorSet,
         is_outdated: bool,
     },
+    /// See [`World::apply_cap`].
+    ChangeCap {
+        targets: ExecutorSet,
+        cap: CapSettings,
+    },
     /// Applies the fault with this index in [`Scenario::faults`].
     Apply(usize),
     Undo(usize),
@@ -34,6 +40,8 @@ pub struct Scenario {
     pub settings: Settings,
     /// Whether the timeline starts after the first recovery, or with the processes.
     pub awaits_readiness: bool,
+    /// The cap of a second document, which is in force before the timeline starts.
+    pub applied_cap: Option<CapSettings>,
     pub faults: Vec<Fault>,
     /// Steps and their times from the start of the timeline, in any order.
     pub steps: Vec<(u64, Step)>,
@@ -53,7 +61,7 @@ pub fn run_seed(seed: u64) -> RunReport {
 
 impl Scenario {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, awaits_readiness: true, faults: Vec::new(), steps: Vec::new() }
+        Self { settings, awaits_readiness: true, applied_cap: None, faults: Vec::new(), steps: Vec::new() }
     }
 
     pub fn add_fault(&mut self, start_us: u64, duration_us: u64, fault: Fault) {
@@ -83,6 +91,11 @@ impl Scenario {
         if self.awaits_readiness {
             world.await_quiescence()?;
         }
+        let document_timeout_us = 30 * SECOND + 3 * world.get_history().ledger.get_max_settlement_us();
+        if let Some(cap) = self.applied_cap {
+            world.apply_cap(ExecutorSet::EMPTY, cap);
+            world.settle_documents(document_timeout_us)?;
+        }
         let mut steps: Vec<&(u64, Step)> = self.steps.iter().collect();
         steps.sort_by_key(|step| step.0);
         let (start_us, mut fault_ids) = (world.get_time_us(), vec![None; self.faults.len()]);
@@ -92,14 +105,16 @@ impl Scenario {
                 Step::Fire(trigger) => _ = world.fire_trigger(&trigger),
                 Step::TakeSnapshot => _ = world.take_snapshot(),
                 Step::SignDocument { targets, is_outdated } => _ = world.apply_document(targets, is_outdated),
+                Step::ChangeCap { targets, cap } => _ = world.apply_cap(targets, cap),
                 Step::Apply(index) => fault_ids[index] = Some(world.apply_fault(self.faults[index])),
                 Step::Undo(index) => fault_ids[index].into_iter().for_each(|id| world.undo_fault(id)),
             }
         }
-        world.settle_documents(30 * SECOND + 3 * world.get_history().ledger.get_max_settlement_us())?;
+        world.settle_documents(document_timeout_us)?;
         world.await_quiescence()?;
         self.probe_cluster(world)?;
-        world.drain_cap()
+        world.drain_cap()?;
+        world.probe_later_period()
     }
 
     /// Asks one executor for each old intent, by a query or a re-pin, and expects a new intent to land.

@@ -121,3 +121,41 @@ fn shorter_period_applies_after_the_end_of_the_present_one() {
         assert_eq!(overdraw_cap(&mut world, &ALL), MAXIMUM, "start_s={start_s}");
     }
 }
+
+/// Each wiped executor starts with the first document, and restores its peers' reservations before it has stored theirs.
+#[test]
+fn first_document_of_a_wiped_disk_does_not_extend_a_period() {
+    for first_cap in [None, create_cap_with_period(86_400)] {
+        let mut world = start_world(Settings { cap: first_cap, has_cap_changes: true, ..create_settings() });
+        world.apply_cap(to_set(&ALL), CapSettings { period_s: 5, ..create_cap(MAXIMUM) });
+        world.settle_documents(TIMEOUT_US).unwrap();
+        // The reservation of an intent that is not sent stays until its expiry.
+        let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+        for index in ALL {
+            world.fire_trigger(&create_capped_trigger(&world, index as u64, index));
+            world.run_for(100 * MS);
+            restart_executor(&mut world, index, FaultKind::Wipe);
+            assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+        }
+        world.undo_fault(failure);
+        overdraw_cap(&mut world, &ALL);
+        let first_period = world.get_time_us() / (5 * SECOND) + 2;
+        for period in first_period..first_period + 2 {
+            world.run_until(5 * period * SECOND + 2_100 * MS);
+            assert_eq!(overdraw_cap(&mut world, &ALL), MAXIMUM, "first_cap={first_cap:?} period={period}");
+        }
+    }
+}
+
+#[test]
+fn executors_without_the_first_cap_do_not_extend_its_period() {
+    let mut world = start_world(create_settings());
+    world.set_cap(to_set(&[A]), create_cap_with_period(5));
+    world.fire_trigger(&create_capped_trigger(&world, 1, A));
+    world.run_for(100 * MS);
+    world.set_cap(to_set(&ALL), create_cap_with_period(5));
+    for start_s in [7, 12] {
+        world.run_until(start_s * SECOND);
+        assert_eq!(overdraw_cap(&mut world, &ALL), MAXIMUM, "start_s={start_s}");
+    }
+}
