@@ -49,6 +49,10 @@ fn list_values(document: &ClusterDocument) -> BTreeMap<String, Value> {
     }
     let mut values = BTreeMap::new();
     flatten_value("", &json!({"cluster_version": document.cluster_version, "limits": document.limits}), &mut values);
+    for rule in &document.watch_rules {
+        let filters = values.entry(format!("ledger.watch.{}", rule.owner)).or_insert(json!([]));
+        filters.as_array_mut().expect("the value is an array").push(json!({"filters": rule.filters}));
+    }
     tokens.iter().for_each(|(name, token)| flatten_value(&format!("token.{name}"), token, &mut values));
     // The groups differ only in their numbers of executors, which never change.
     flatten_value("", &json!(document.groups[0].topology), &mut values);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_transaction::Limits;
+use quorate_transaction::{Limits, WatchRule};
 
 use crate::certificates::CertificateAuthority;
 use crate::cluster_file::ClusterFile;
@@ -25,6 +25,7 @@ pub struct ClusterDraft {
     pub topologies: Vec<Topology>,
     pub limits: Limits,
     pub tokens: TokenSet,
+    pub watch_rules: Vec<WatchRule>,
 }
 
 pub struct SignedCluster {
@@ -51,6 +52,8 @@ impl ClusterDraft {
         };
         let groups = self.topologies.into_iter().map(create_group).collect();
         let content = ClusterDocument::new(cluster_id, groups, self.limits, self.tokens);
+        let content = ClusterDocument { watch_rules: self.watch_rules, ..content };
+        self.files.iter().try_for_each(|file| file.ledger.check_stream(&file.name, &content.watch_rules))?;
         let document = Arc::new(SignedDocument::sign(&content, &authority)?);
         let create_config = |file: ExecutorFile| {
             let directory = get_directory(&layout.get_executor_config_path(&file.name)).to_owned();

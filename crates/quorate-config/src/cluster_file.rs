@@ -11,7 +11,7 @@ use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value
 use crate::executor_config::ExecutorConfig;
 use crate::files::{get_directory, parse_toml, read_text};
 use crate::initialize::{ClusterPlan, ExecutorPlan, GroupPlan};
-use crate::ledger::{LedgerConfig, SolanaConfig};
+use crate::ledger::{LedgerConfig, LedgerTable, SolanaConfig};
 use crate::machine::Machine;
 use crate::settings::Settings;
 use crate::tokens::{Scope, TokenGrant};
@@ -35,7 +35,8 @@ pub(crate) struct ClusterFile {
     name: Option<String>,
     local_rtt_ms: Option<f64>,
     data_root: Option<PathBuf>,
-    ledger: Option<LedgerConfig>,
+    #[serde(default, skip_serializing_if = "LedgerTable::is_empty")]
+    pub ledger: LedgerTable,
     regions: IndexMap<String, RegionEntry>,
     #[serde(default, rename = "link", skip_serializing_if = "Vec::is_empty")]
     links: Vec<Link>,
@@ -51,7 +52,8 @@ pub(crate) struct ClusterFile {
 pub(crate) fn is_initial_key(key: &str) -> bool {
     let mut names = key.split('.');
     match names.next() {
-        Some("data_root" | "ledger" | "settings") => true,
+        Some("data_root" | "settings") => true,
+        Some("ledger") => names.next().is_some_and(|name| name != "watch"),
         Some("regions") => names.skip(1).any(|name| name == "ledger" || name.starts_with("solana_")),
         _ => false,
     }
@@ -76,8 +78,8 @@ impl ClusterPlan {
             |topology: Topology| Ok(GroupPlan { executors: file.build_executor_plans(&topology)?, topology });
         let groups = file.build_topologies()?.into_iter().map(create_group).collect::<Result<Vec<_>, ConfigError>>()?;
         let defaults = Self::new(groups[0].topology.clone(), Vec::new());
-        let ClusterFile { settings, limits, tokens, .. } = file;
-        Ok(Self { groups, settings, limits, tokens, source_text: Some(text.to_owned()), ..defaults })
+        let ClusterFile { settings, limits, tokens, ledger: LedgerTable { watch: watch_rules, .. }, .. } = file;
+        Ok(Self { groups, settings, limits, tokens, watch_rules, source_text: Some(text.to_owned()), ..defaults })
     }
 }
 
@@ -85,7 +87,7 @@ impl ClusterFile {
     /// The defaults are Solana's if `is_solana` is true or the file names that ledger.
     pub fn parse(text: &str, is_solana: bool) -> Result<Self, ConfigError> {
         let mut file: Self = parse_toml(text)?;
-        let mut ledgers = file.regions.values().filter_map(|region| region.ledger.as_ref()).chain(&file.ledger);
+        let mut ledgers = file.regions.values().filter_map(|region| region.ledger.as_ref()).chain(&file.ledger.config);
         if is_solana || ledgers.any(|ledger| matches!(ledger, LedgerConfig::Solana(_))) {
             let (table, defaults) = (parse_toml::<toml::Table>(text)?, SolanaConfig::create_default_settings());
             let is_absent = |name, key| table.get(name).and_then(|table| table.get(key)).is_none();
@@ -121,7 +123,7 @@ impl ClusterFile {
             name: Some(topology.name),
             local_rtt_ms: Some(topology.local_rtt_ms),
             data_root: None,
-            ledger: None,
+            ledger: LedgerTable { config: None, watch: document.watch_rules.clone() },
             regions: topology.regions.into_iter().map(create_entry).collect(),
             links: topology.links,
             tokens: document.tokens.list_grants(),
@@ -196,9 +198,10 @@ impl ClusterFile {
             let requirement = "expected loopback addresses for all machines or for none";
             check_value(machine.address.is_loopback() == is_local, "address", &machine.address, requirement)?;
             let region_name = topology.get_region_name(topology.get_region_index(index));
-            let mut ledger = self.regions[region_name].ledger.clone().or(self.ledger.clone()).ok_or_else(|| {
-                ConfigError::from_message(format_args!("missing table [ledger] or [regions.{region_name}.ledger]"))
-            })?;
+            let mut ledger =
+                self.regions[region_name].ledger.clone().or(self.ledger.config.clone()).ok_or_else(|| {
+                    ConfigError::from_message(format_args!("missing table [ledger] or [regions.{region_name}.ledger]"))
+                })?;
             machine.update_ledger(&mut ledger)?;
             Ok(ExecutorPlan {
                 listen: machine.get_listen_addresses(),

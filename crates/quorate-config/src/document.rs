@@ -1,7 +1,7 @@
 //! The cluster document: everything that all executors share, and that `quorate apply` changes without a restart.
 
 use quorate_rules::DocumentId;
-use quorate_transaction::Limits;
+use quorate_transaction::{Limits, WatchRule};
 use quorate_types::{GroupId, MAX_GROUP_COUNT, PartitionMap, Slot};
 use quorate_wire::ClusterVersion;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,9 @@ pub struct ClusterDocument {
     pub partition_map: PartitionMap,
     pub limits: Limits,
     pub tokens: TokenSet,
+    /// `[[ledger.watch]]`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub watch_rules: Vec<WatchRule>,
 }
 
 /// Executors that vote with each other, on the keys of their own partitions.
@@ -159,6 +162,7 @@ impl ClusterDocument {
             groups,
             limits,
             tokens,
+            watch_rules: Vec::new(),
         }
     }
 
@@ -174,6 +178,7 @@ impl ClusterDocument {
             let is_known = self.groups.iter().any(|group| group.name == owner);
             check_value(is_known, "partition_map.group", owner, "the document has no such group")?;
         }
+        WatchRule::validate_rules(&self.watch_rules).map_err(ConfigError::from_message)?;
         self.tokens.validate()?;
         self.tokens.check_limits(&self.limits)?;
         self.limits.validate().map_err(ConfigError::from_message)

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use quorate_storage::DataDirectory;
-use quorate_transaction::Limits;
+use quorate_transaction::{Limits, WatchRule};
 use quorate_types::{GroupId, MAX_GROUP_COUNT};
 
 use crate::client_files::write_client_directory;
@@ -75,6 +75,7 @@ pub struct ClusterPlan {
     pub settings: Settings,
     pub limits: Limits,
     pub tokens: Vec<TokenGrant>,
+    pub watch_rules: Vec<WatchRule>,
     /// The first is the default.
     pub fee_payers: Vec<Keypair>,
     pub authorities: Vec<Keypair>,
@@ -93,6 +94,7 @@ impl ClusterPlan {
             settings: Settings::default(),
             limits: Limits::default(),
             tokens: Vec::new(),
+            watch_rules: Vec::new(),
             fee_payers,
             authorities: Vec::new(),
             signer_secret: Keypair::generate(KeyAlgorithm::Ed25519),
@@ -151,6 +153,7 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
         topologies: plan.groups.iter().map(|group| group.topology.clone()).collect(),
         limits: plan.limits.clone(),
         tokens: token_set,
+        watch_rules: plan.watch_rules.clone(),
     };
     let cluster = draft.sign(&layout)?;
     let configs = cluster.configs.clone();

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use quorate_transaction::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM};
 use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
-use quorate_transaction::{Address, Limits};
+use quorate_transaction::{Address, Limits, WatchRule};
 use quorate_types::{MAX_PIN_AGE_SLOTS, SOLANA_MAX_PIN_AGE_SLOTS};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -35,6 +35,39 @@ pub enum LedgerConfig {
     Solana(Box<SolanaConfig>),
 }
 
+/// The `[ledger]` table of a cluster file.
+#[derive(Default, Serialize)]
+pub(crate) struct LedgerTable {
+    /// The keys that go to each executor's own file.
+    #[serde(flatten)]
+    pub config: Option<LedgerConfig>,
+    /// They go to the cluster document.
+    pub watch: Vec<WatchRule>,
+}
+
+impl LedgerTable {
+    pub fn is_empty(&self) -> bool {
+        self.config.is_none() && self.watch.is_empty()
+    }
+}
+
+impl<'de> Deserialize<'de> for LedgerTable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut table = toml::Table::deserialize(deserializer)?;
+        let watch = table.remove("watch").map(toml::Value::try_into).transpose();
+        let watch = watch.map_err(|error| D::Error::custom(format_args!("watch: {}", format_error(error))))?;
+        let config = (!table.is_empty()).then(|| table.try_into()).transpose();
+        Ok(Self {
+            config: config.map_err(|error| D::Error::custom(format_error(error)))?,
+            watch: watch.unwrap_or_default(),
+        })
+    }
+}
+
+fn format_error(error: toml::de::Error) -> String {
+    error.to_string().trim_end().replace('\n', " ")
+}
+
 /// The ports of the simulated ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,6 +92,8 @@ pub struct SolanaConfig {
     /// never prove that a landing is absent.
     #[serde(default)]
     pub fallback_rpc_urls: Vec<String>,
+    /// A Yellowstone gRPC server, which counts as an own node.
+    pub geyser_url: Option<String>,
     /// By the URL of a node: headers for every request to it, such as a provider's key.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rpc_headers: BTreeMap<String, BTreeMap<String, String>>,
@@ -129,7 +164,7 @@ impl<'de> Deserialize<'de> for LedgerConfig {
                 return Err(D::Error::custom(format!("kind is {kind}; expected \"simulated\" or \"solana\"")));
             }
         };
-        config.map_err(|error| D::Error::custom(error.to_string().trim_end().replace('\n', " ")))
+        config.map_err(|error| D::Error::custom(format_error(error)))
     }
 }
 
@@ -153,6 +188,18 @@ impl LedgerConfig {
                 check_destination("ledger.feed_address", addresses.feed_address)
             }
             Self::Solana(solana) => solana.validate(settings),
+        }
+    }
+
+    /// Fails if the executor `name`, which has this table, cannot stream the accounts of `watch_rules`.
+    pub(crate) fn check_stream(&self, name: &str, watch_rules: &[WatchRule]) -> Result<(), ConfigError> {
+        match self {
+            _ if watch_rules.is_empty() => Ok(()),
+            Self::Simulated(_) => Err(ConfigError::from_message("ledger.watch needs ledger.kind = \"solana\"")),
+            Self::Solana(solana) if solana.geyser_url.is_some() => Ok(()),
+            Self::Solana(_) => Err(ConfigError::from_message(format_args!(
+                "ledger.watch needs a ledger.geyser_url for executor {name}"
+            ))),
         }
     }
 
@@ -184,6 +231,7 @@ impl SolanaConfig {
             rpc_url,
             own_fallback_rpc_url: None,
             fallback_rpc_urls: Vec::new(),
+            geyser_url: None,
             max_requests_per_s: get_default_request_rate(),
             genesis_hash,
             first_block_height,
@@ -248,6 +296,7 @@ impl SolanaConfig {
         check_url("ledger.rpc_url", &self.rpc_url)?;
         self.own_fallback_rpc_url.iter().try_for_each(|url| check_url("ledger.own_fallback_rpc_url", url))?;
         self.fallback_rpc_urls.iter().try_for_each(|url| check_url("ledger.fallback_rpc_urls", url))?;
+        self.geyser_url.iter().try_for_each(|url| check_url("ledger.geyser_url", url))?;
         self.rpc_headers.keys().try_for_each(|url| check_url("a key of ledger.rpc_headers", url))?;
         self.send_rpc_urls.iter().try_for_each(|url| check_url("ledger.send_rpc_urls", url))?;
         for endpoint in &self.send_endpoints {

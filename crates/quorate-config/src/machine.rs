@@ -39,6 +39,8 @@ pub struct Machine {
     pub solana_rpc_url: Option<String>,
     /// Replaces `ledger.own_fallback_rpc_url` for this machine.
     pub solana_fallback_rpc_url: Option<String>,
+    /// Replaces `ledger.geyser_url` for this machine.
+    pub solana_geyser_url: Option<String>,
 }
 
 impl Machine {
@@ -54,6 +56,7 @@ impl Machine {
             catch_up_port: None,
             solana_rpc_url: None,
             solana_fallback_rpc_url: None,
+            solana_geyser_url: None,
         }
     }
 
@@ -95,17 +98,20 @@ impl Machine {
 
     /// Points `ledger` at this machine's own nodes, if it names any.
     pub(crate) fn update_ledger(&self, ledger: &mut LedgerConfig) -> Result<(), ConfigError> {
-        if self.solana_rpc_url.is_none() && self.solana_fallback_rpc_url.is_none() {
-            return Ok(());
-        }
+        let urls = [
+            ("solana_rpc_url", &self.solana_rpc_url),
+            ("solana_fallback_rpc_url", &self.solana_fallback_rpc_url),
+            ("solana_geyser_url", &self.solana_geyser_url),
+        ];
+        let Some((key, _)) = urls.into_iter().find(|(_, url)| url.is_some()) else { return Ok(()) };
         let LedgerConfig::Solana(solana) = ledger else {
-            let key = if self.solana_rpc_url.is_some() { "solana_rpc_url" } else { "solana_fallback_rpc_url" };
             return Err(ConfigError::from_message(format_args!("{key} needs ledger.kind = \"solana\"")));
         };
         if let Some(url) = &self.solana_rpc_url {
             solana.rpc_url.clone_from(url);
         }
         solana.own_fallback_rpc_url = self.solana_fallback_rpc_url.clone().or(solana.own_fallback_rpc_url.take());
+        solana.geyser_url = self.solana_geyser_url.clone().or(solana.geyser_url.take());
         Ok(())
     }
 

@@ -51,11 +51,11 @@ impl ExecutorConfig {
     }
 
     fn list_own_nodes(&self) -> Vec<NodeAddress> {
-        self.list_nodes(|solana| solana.iter_own_urls().collect())
+        self.list_nodes(|solana| solana.iter_own_urls().chain(&solana.geyser_url).collect())
     }
 
-    /// Returns a hash of each own Solana node's host and port, and zero for each that is absent.
-    pub fn hash_own_nodes(&self) -> [u32; 2] {
+    /// Returns a hash of the host and port of each own Solana node and of the stream, and zero for each that is absent.
+    pub fn hash_own_nodes(&self) -> [u32; 3] {
         let nodes = self.list_own_nodes();
         std::array::from_fn(|index| nodes.get(index).map_or(0, NodeAddress::compute_hash))
     }
@@ -78,7 +78,7 @@ impl ExecutorConfig {
             if let Some(host) = node.host.filter(|_| names.len() >= self.topology.get_quorum_size()) {
                 return Err(ConfigError::from_message(format_args!(
                     "{} share the Solana node at {host}, which could then make them refuse a landed intent; give each \
-                     machine its own solana_rpc_url, and list a shared node in ledger.fallback_rpc_urls",
+                     machine its own solana_rpc_url and solana_geyser_url, and list a shared node in ledger.fallback_rpc_urls",
                     names.join(", ")
                 )));
             }

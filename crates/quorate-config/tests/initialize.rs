@@ -248,6 +248,7 @@ fn own_solana_node_of_a_quorum_is_rejected() {
         create_solana_file().replace("127.0.0.1:8899", "10.0.0.1:8899"),
         create_file("solana_rpc_url", &provider_urls),
         create_file("solana_fallback_rpc_url", &provider_urls),
+        create_file("solana_geyser_url", &provider_urls),
         create_file("solana_rpc_url", &["http://10.3.0.1:8899"; 2]),
     ];
     let directory = tempfile::tempdir().unwrap();

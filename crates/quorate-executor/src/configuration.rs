@@ -225,6 +225,9 @@ impl Reloader {
         self.node.get_spending().set_caps(builder.get_message_builder().get_period_caps().clone());
         self.node.get_driver().builder.replace(builder);
         self.tokens.set_tokens(&config.document.tokens);
+        if let Some(solana) = self.node.get_driver().ledger.get_solana() {
+            solana.set_watch_rules(&config.document.watch_rules);
+        }
         self.config = config;
         self.publish_status(self.get_configuration().get_status().reload_error.clone());
         self.node.set_document(convert_document(&self.config.document));

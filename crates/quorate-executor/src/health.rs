@@ -23,7 +23,7 @@ pub struct HealthPublisher {
     node: Arc<ProcessNode>,
     config: Arc<ExecutorConfig>,
     monitor: HealthMonitor,
-    node_hashes: [u32; 2],
+    node_hashes: [u32; 3],
     fallback_hashes: Vec<u32>,
     published: Arc<PublishedHealth>,
     logged: HealthStatus,

@@ -42,7 +42,7 @@ define_refusal_reasons! {
     ReservedMemo = 21, "reserved_memo", "Only in outcomes of release 0.1.0: a memo contained text in the form of an intent key.";
     PortfolioBalanced = 22, "portfolio_balanced", "The portfolio already has its target weights at the pinned slot.";
     StrategyDeclined = 23, "strategy_declined", "A custom strategy found nothing to do at the pinned slot.";
-    AccountNotWatched = 29, "account_not_watched", "An account that the action reads is not in `ledger.watched_accounts`.";
+    AccountNotWatched = 29, "account_not_watched", "An account that the action reads is not in `ledger.watched_accounts`, and does not exist or match `ledger.watch`.";
     StrategyPanicked = 30, "strategy_panicked", "A custom strategy panicked on the request.";
     PeriodLimitExceeded = 31, "period_limit_exceeded", "The transaction would exceed a cap in its pinned block's period.";
     SignerNotAllowed = 32, "signer_not_allowed", "The transaction needs a signature of an authority that the limits do not allow.";

@@ -17,7 +17,7 @@ pub struct HealthReport {
     /// Covers the limits, the keys and the strategy versions.
     pub configuration_hash: [u8; 4],
     /// Identify the ledger nodes whose blocks the executor follows. Zero stands for none.
-    pub node_hashes: [u32; 2],
+    pub node_hashes: [u32; 3],
     /// While the executor is divergent: the index in `Fingerprint::FIELD_NAMES` of its last differing field.
     pub mismatch_field: Option<u8>,
 }

@@ -52,7 +52,7 @@ impl ClusterDirectory {
         let old_member = std::mem::replace(member, secrets.member.clone());
         let document = self.sign_successor(content, &[])?;
         let config = self.create_config(index, file, &document)?;
-        if machine.solana_rpc_url.is_some() {
+        if machine.solana_rpc_url.is_some() || machine.solana_geyser_url.is_some() {
             let mut configs = self.configs.clone();
             configs[index] = config.clone();
             config.check_own_nodes(&configs)?;
@@ -159,15 +159,20 @@ impl ClusterDirectory {
 
     /// A Solana node that only this executor uses belongs to the old machine, so a move must name the new one's.
     fn check_node_change(&self, index: usize, has_moved: bool, machine: &Machine) -> Result<(), ConfigError> {
-        let get_rpc_url = |config: &ExecutorConfig| match &config.ledger {
-            LedgerConfig::Solana(solana) => Some(solana.rpc_url.clone()),
-            LedgerConfig::Simulated(_) => None,
+        let list_urls = |config: &ExecutorConfig| match &config.ledger {
+            LedgerConfig::Solana(solana) => [Some(solana.rpc_url.clone()), solana.geyser_url.clone()],
+            LedgerConfig::Simulated(_) => [None, None],
         };
-        let own = &self.configs[index];
-        let user_count = self.configs.iter().filter(|config| get_rpc_url(config) == get_rpc_url(own)).count();
-        if has_moved && user_count == 1 && machine.solana_rpc_url.is_none() {
-            let message = format!("{} has a Solana node of its own; name the new one with --solana-rpc-url", own.name);
-            return Err(ConfigError::from_message(message));
+        let (own, own_urls) = (&self.configs[index], list_urls(&self.configs[index]));
+        let new_urls = [("node", "rpc", &machine.solana_rpc_url), ("stream", "geyser", &machine.solana_geyser_url)];
+        for (url_index, (kind, option, new_url)) in new_urls.into_iter().enumerate() {
+            let users = self.configs.iter().filter(|config| list_urls(config)[url_index] == own_urls[url_index]);
+            if has_moved && own_urls[url_index].is_some() && users.count() == 1 && new_url.is_none() {
+                return Err(ConfigError::from_message(format_args!(
+                    "{} has a Solana {kind} of its own; name the new one with --solana-{option}-url",
+                    own.name
+                )));
+            }
         }
         Ok(())
     }

@@ -83,7 +83,8 @@ impl ClusterDirectory {
             files.push(own_file);
         }
         let new_tokens = update_tokens(&mut content.tokens, &file.tokens)?;
-        content.limits = file.limits;
+        (content.limits, content.watch_rules) = (file.limits, file.ledger.watch);
+        files.iter().try_for_each(|file| file.ledger.check_stream(&file.name, &content.watch_rules))?;
         content.validate()?;
         let document = self.get_document();
         let (changes, increases) = (document.list_changes(&content), document.list_increases(&content));

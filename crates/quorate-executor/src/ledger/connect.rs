@@ -47,6 +47,7 @@ fn create_solana_settings(config: &ExecutorConfig, solana: &SolanaConfig) -> any
     Ok(SolanaSettings {
         rpc_urls: solana.iter_own_urls().cloned().collect(),
         shared_rpc_urls: solana.fallback_rpc_urls.clone(),
+        geyser_url: solana.geyser_url.clone(),
         rpc_headers: solana.rpc_headers.clone(),
         max_requests_per_s: solana.max_requests_per_s,
         slot_duration: Duration::from_millis(config.settings.slot_ms),

@@ -56,8 +56,14 @@ impl LedgerState {
     pub fn run_state_feed(&self, mut handle_input: impl FnMut()) -> anyhow::Result<()> {
         let handle_message = |window: SlotWindow| {
             // A new subscription starts some slots back. The published state never does.
-            if self.feed.load().as_ref().is_none_or(|feed| feed.window.get_newest_slot() < window.get_newest_slot()) {
-                self.feed.store(Some(Arc::new(Feed { window, updated_us: get_monotonic_us() })));
+            let (slot, previous) = (window.get_newest_slot(), self.feed.load_full());
+            let previous = previous.filter(|feed| feed.window.get_newest_slot() >= slot);
+            // A window of the same slots may have further accounts.
+            let has_new_accounts =
+                |feed: &Feed| feed.window.get_newest_slot() == slot && feed.window.find_incomplete_slots() != 0;
+            if previous.as_deref().is_none_or(has_new_accounts) {
+                let updated_us = previous.map_or_else(get_monotonic_us, |feed| feed.updated_us);
+                self.feed.store(Some(Arc::new(Feed { window, updated_us })));
             }
             handle_input();
             Ok(None)

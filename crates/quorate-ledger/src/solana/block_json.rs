@@ -180,19 +180,27 @@ fn parse_entry(text: &str, solana_slot: Slot) -> Option<(BlockEntry, Vec<Address
     let last_static_key: Address = static_keys.clone().next_back()?.pubkey.parse().ok()?;
     let error = (!meta.err.is_null()).then(|| ExecutionError::from_json(&meta.err));
     let cosigners = transaction.account_keys.iter().take(transaction.signatures.len()).skip(1);
-    let entry = BlockEntry {
-        signature: parse_signature(transaction.signatures.first()?)?,
-        fee_payer: transaction.account_keys.first()?.pubkey.parse().ok()?,
-        intent_key: decode_intent_address(&last_static_key),
-        execution: Execution { error, fee_lamports: Some(meta.fee), solana_slot: Some(solana_slot) },
-    };
-    let record = match decode_record_address(&last_static_key) {
-        Some(_) => decode_record_memo(&static_keys.map(|key| key.pubkey.parse().ok()).collect::<Option<Vec<_>>>()?),
+    let signature = parse_signature(transaction.signatures.first()?)?;
+    let fee_payer = transaction.account_keys.first()?.pubkey.parse().ok()?;
+    let execution = Execution { error, fee_lamports: Some(meta.fee), solana_slot: Some(solana_slot) };
+    let list_static_keys = || static_keys.map(|key| key.pubkey.parse().ok()).collect();
+    let (entry, record) = create_entry(signature, [fee_payer, last_static_key], execution, list_static_keys)?;
+    Some((entry, cosigners.filter_map(|key| key.pubkey.parse().ok()).collect(), record))
+}
+
+/// Also returns the transaction's epoch record. Only a record needs `list_static_keys`, whose failure gives `None`.
+pub(super) fn create_entry(
+    signature: Signature,
+    [fee_payer, last_static_key]: [Address; 2],
+    execution: Execution,
+    list_static_keys: impl FnOnce() -> Option<Vec<Address>>,
+) -> Option<(BlockEntry, Option<RecordEntry>)> {
+    let memo = match decode_record_address(&last_static_key) {
+        Some(_) => decode_record_memo(&list_static_keys()?),
         None => None,
     };
-    let BlockEntry { fee_payer, signature, .. } = entry;
-    let record = record.map(|memo| RecordEntry { group: memo.group, fee_payer, signature, memo: memo.bytes });
-    Some((entry, cosigners.filter_map(|key| key.pubkey.parse().ok()).collect(), record))
+    let record = memo.map(|memo| RecordEntry { group: memo.group, fee_payer, signature, memo: memo.bytes });
+    Some((BlockEntry { signature, fee_payer, intent_key: decode_intent_address(&last_static_key), execution }, record))
 }
 
 /// Like [`parse_entry`] for an entry of an unknown form, whose signers can still raise an alarm. It has no intent key.

@@ -7,20 +7,22 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use futures::future::RemoteHandle;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use quorate_transaction::Hash;
+use quorate_transaction::{Address, Hash};
 use quorate_types::{SOLANA_MAX_PIN_AGE_SLOTS, Slot};
 use tokio::sync::{broadcast, mpsc};
 
 use super::MAX_BLOCKHASH_AGE;
 use super::address_index::IndexReader;
 use super::block_json::{BlockJson, ParsedBlock, create_block_call};
+use super::geyser::{LandingStream, StreamedSlot};
 use super::pool::{NodePool, NodeRole, ROUND_COUNT};
 use super::rate_limiter::{Priority, RateLimiter, compute_backoff};
 use super::rpc::{BULK_TIMEOUT, CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
+use super::tasks::spawn_cancellable;
 use super::tip::{Bank, Position, Tip, TipPoller};
 use crate::{Balance, Block, FeePayerFilter, KeyLister, LedgerError};
 
@@ -61,6 +63,8 @@ struct FetchedBlock {
     node_index: usize,
     /// The call had the finalized commitment.
     is_final: bool,
+    /// The block came from the stream, and has only the transactions of these keys.
+    streamed_keys: Option<Arc<[Address]>>,
 }
 
 /// One node's valid reply to `getBlock`.
@@ -99,6 +103,8 @@ pub(super) struct BlockSource {
     pub supplied_at: Arc<Mutex<Option<Instant>>>,
     /// Limits the fetches further than the nodes' limits do.
     pub limiter: Option<Arc<RateLimiter>>,
+    /// It counts as an own node, and is asked first.
+    pub stream: Option<Arc<LandingStream>>,
 }
 
 pub(super) struct BlockReader {
@@ -106,13 +112,6 @@ pub(super) struct BlockReader {
     blocks: mpsc::Receiver<FetchedBlock>,
     /// Dropping it cancels the fetches.
     task: RemoteHandle<Result<(), LedgerError>>,
-}
-
-/// Runs `future` on the current runtime until it ends or the result is dropped.
-fn spawn_cancellable<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
-    let (task, handle) = future.remote_handle();
-    tokio::spawn(task);
-    handle
 }
 
 impl BlockReader {
@@ -125,7 +124,7 @@ impl BlockReader {
 
     /// Waits until the next block is final.
     pub async fn read_block(&mut self) -> Result<Block, LedgerError> {
-        let Some(FetchedBlock { block, node_index, is_final }) = self.blocks.recv().await else {
+        let Some(FetchedBlock { block, node_index, is_final, streamed_keys }) = self.blocks.recv().await else {
             return Err((&mut self.task).await.expect_err("the task ends by an error while this reader exists"));
         };
         let (BlockSource { pool, tips, fee_payer_filter, .. }, height) = (&*self.source, block.position.height);
@@ -155,6 +154,9 @@ impl BlockReader {
             if is_own {
                 self.source.wait_for_own_finality(&block).await?;
             }
+        }
+        if streamed_keys.zip(self.source.stream.as_ref()).is_some_and(|(keys, stream)| !stream.has_all_keys(&keys)) {
+            return Err(create_error(format!("the block of height {height} was streamed before a key was added")));
         }
         let is_watched = |fee_payer| fee_payer_filter.get().is_none_or(|is_watched| is_watched(fee_payer));
         if let Some(fee_payer) = block.unparsed_fee_payers.iter().find(|fee_payer| is_watched(fee_payer)) {
@@ -289,7 +291,7 @@ impl BlockSource {
                     );
                     return blocks
                         .into_iter()
-                        .map(|block| FetchedBlock { block, node_index, is_final: true })
+                        .map(|block| FetchedBlock { block, node_index, is_final: true, streamed_keys: None })
                         .collect();
                 }
                 Err(error) => {
@@ -390,6 +392,21 @@ impl BlockSource {
     /// other has one.
     async fn fetch_block(&self, slot: Slot, purpose: Purpose) -> Result<Option<FetchedBlock>, LedgerError> {
         let bank = self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
+        let stream = self.stream.as_ref().filter(|_| purpose == Purpose::NextSlot);
+        if let Some((stream, node_index)) = stream.zip(self.list_nodes().next()) {
+            match stream.read_slot(slot, &bank, node_index).await {
+                StreamedSlot::Block(block, keys) => {
+                    return Ok(Some(FetchedBlock {
+                        block: *block,
+                        node_index,
+                        is_final: false,
+                        streamed_keys: Some(keys),
+                    }));
+                }
+                StreamedSlot::Skipped => return Ok(None),
+                StreamedSlot::Unknown => {}
+            }
+        }
         if let Some(limiter) = &self.limiter {
             // This limiter is never paused.
             let _ = limiter.acquire(1, Priority::Live).await;
@@ -421,7 +438,7 @@ impl BlockSource {
                 match self.pool.call_node(node_index, &calls, (Priority::Bulk, check), parse_replies).await {
                     Ok(BlockReply::Found(block)) => {
                         *self.supplied_at.lock() = Some(Instant::now());
-                        return Ok(Some(FetchedBlock { block, node_index, is_final }));
+                        return Ok(Some(FetchedBlock { block, node_index, is_final, streamed_keys: None }));
                     }
                     Ok(BlockReply::Pending) => {}
                     Ok(BlockReply::NoBlock) if node_slots.confirmed < slot => trailing_nodes.push(node_index),

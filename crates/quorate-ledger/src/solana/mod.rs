@@ -1,7 +1,7 @@
 //! The [`LedgerConnection`] to Solana. `docs/solana.md` gives the rules.
 //!
-//! State comes from confirmed blocks and outcomes from finalized ones, both through JSON-RPC. Transactions go to the
-//! leaders over QUIC, and to any further endpoints.
+//! State comes from confirmed blocks and outcomes from finalized ones, both through JSON-RPC and an optional
+//! stream. Transactions go to the leaders over QUIC, and to any further endpoints.
 
 mod abortable_http;
 mod address_index;
@@ -10,6 +10,7 @@ mod blocks;
 mod earlier_intents;
 mod endpoint_status;
 mod endpoints;
+mod geyser;
 mod heights;
 mod http_defaults;
 mod leaders;
@@ -26,11 +27,11 @@ mod services;
 mod simulation;
 mod state;
 mod tables;
+mod tasks;
 mod tip;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -46,6 +47,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use self::blocks::{BlockReader, BlockSource};
 use self::endpoints::EndpointSender;
 pub use self::endpoints::EndpointSettings;
+use self::geyser::{AccountStream, GeyserServer, LandingStream};
 use self::leaders::LeaderSender;
 use self::market_price::MarketPrice;
 use self::pool::{NodePool, NodeRole};
@@ -81,6 +83,8 @@ pub struct SolanaSettings {
     pub rpc_urls: Vec<String>,
     /// Further nodes, which other executors may use too.
     pub shared_rpc_urls: Vec<String>,
+    /// A Yellowstone gRPC server, which counts as an own node.
+    pub geyser_url: Option<String>,
     /// By the URL of a node: headers for every request to it. The values are secret.
     pub rpc_headers: BTreeMap<String, BTreeMap<String, String>>,
     /// For each node.
@@ -135,12 +139,15 @@ pub struct SolanaConnection {
     runtime: Arc<Runtime>,
     /// Fetches blocks. Decompressing and parsing one takes many milliseconds, which would delay sends.
     block_runtime: Arc<Runtime>,
+    /// Reads the streams. A snapshot of their accounts can occupy a thread for seconds.
+    _stream_runtime: Option<Arc<Runtime>>,
     name: String,
     identity: LedgerIdentity,
     settings: SolanaSettings,
     pool: Arc<NodePool>,
     tips: Arc<TipPoller>,
     blocks: BlockSource,
+    accounts: AccountStream,
     tables: Arc<TableCache>,
     market_price: Arc<MarketPrice>,
     sender: Arc<TransactionSender>,
@@ -194,14 +201,28 @@ impl SolanaConnection {
             Arc::clone(&tables),
             Arc::clone(&market_price),
         ));
+        let create_server = |text: &String| {
+            let (url, headers) = (Url::parse(text).map_err(io::Error::other)?, settings.rpc_headers.get(text));
+            GeyserServer::new(url, headers.unwrap_or(&BTreeMap::new())).map(Arc::new)
+        };
+        let server = settings.geyser_url.as_ref().map(create_server).transpose()?;
+        let stream_runtime = server.is_some().then(|| create_runtime("solana-streams")).transpose()?;
+        let stream_handle = stream_runtime.as_ref().unwrap_or(&runtime).handle().clone();
+        let accounts = AccountStream::new(server.clone(), Arc::clone(&pool), stream_handle.clone());
+        let key_lister = Arc::default();
+        let start_landings = |server| {
+            let _context = stream_handle.enter();
+            LandingStream::start(server, Arc::clone(&pool), Arc::clone(&key_lister))
+        };
         let blocks = BlockSource {
+            stream: server.map(start_landings),
             nodes: pool.list_indexes(NodeRole::Own),
             pool: Arc::clone(&pool),
             tips: Arc::clone(&tips),
             sender: Arc::clone(&sender),
             confirmed_blocks: broadcast::Sender::new(CONFIRMED_QUEUE_LENGTH),
             fee_payer_filter: Arc::default(),
-            key_lister: Arc::default(),
+            key_lister,
             earlier_balances: Arc::default(),
             supplied_at: Arc::default(),
             limiter: None,
@@ -209,6 +230,7 @@ impl SolanaConnection {
         Ok(Self {
             runtime,
             block_runtime: create_runtime("solana-blocks")?,
+            _stream_runtime: stream_runtime,
             name,
             identity: LedgerIdentity { genesis_hash: settings.genesis_hash, max_blockhash_age: MAX_BLOCKHASH_AGE },
             market_price,
@@ -216,6 +238,7 @@ impl SolanaConnection {
             pool,
             tips,
             blocks,
+            accounts,
             tables,
             sender,
             lost_count,
@@ -234,10 +257,6 @@ impl SolanaConnection {
             (!has_failed).then(|| read_message(&runtime)).inspect(|message| has_failed = message.is_err())
         });
         Subscription { identity: self.identity, messages: Box::new(messages) }
-    }
-
-    fn follow_blocks(&self, nodes: Range<usize>, first_height: Slot) -> Subscription<Block> {
-        self.follow_source(BlockSource { nodes, ..self.blocks.clone() }, first_height)
     }
 
     fn follow_source(&self, source: BlockSource, first_height: Slot) -> Subscription<Block> {
@@ -282,6 +301,7 @@ impl ChainFeed for SolanaConnection {
             tips: Arc::clone(&self.tips),
             tables: Arc::clone(&self.tables),
             table_updates: self.tables.watch_updates(),
+            streamed_accounts: self.accounts.watch_accounts(),
             watched_addresses: self.settings.watched_accounts.as_slice().into(),
             compute_unit_price: self.settings.compute_unit_price,
             window: None,
@@ -291,17 +311,17 @@ impl ChainFeed for SolanaConnection {
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        let (first_height, own_nodes) = (self.settings.first_block_height, self.pool.list_indexes(NodeRole::Own));
+        let first_height = self.settings.first_block_height;
         // Only a block scanner without a position may skip blocks, so a later change of the setting hides no landing.
         if from_slot > 1 || first_height <= 1 {
-            return Ok(self.follow_blocks(own_nodes, from_slot.max(1)));
+            return Ok(self.follow_source(self.blocks.clone(), from_slot.max(1)));
         }
         let final_height = self.runtime.block_on(self.tips.wait_for_finalized(|_| true)).0.height;
         if final_height + 1 < first_height {
             let message = format!("ledger.first_block_height is {first_height}, above the final height {final_height}");
             return Err(create_error(message));
         }
-        let Subscription { identity, messages } = self.follow_blocks(own_nodes, first_height);
+        let Subscription { identity, messages } = self.follow_source(self.blocks.clone(), first_height);
         let skipped = Block::new(first_height - 1, Vec::new());
         Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(skipped)).chain(messages)) })
     }

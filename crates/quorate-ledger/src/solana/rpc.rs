@@ -29,6 +29,11 @@ const MAX_QUOTED_BYTES: usize = 2048;
 const LIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full block of a public cluster has several megabytes.
 pub(super) const BULK_TIMEOUT: Duration = Duration::from_secs(5);
+/// This method can scan all accounts of the chain, so it has a timeout of its own.
+pub(super) const SCAN_METHOD: &str = "getProgramAccounts";
+const SCAN_TIMEOUT: Duration = Duration::from_secs(300);
+/// The node has no bank of the `minContextSlot` yet.
+pub(super) const MIN_CONTEXT_SLOT_CODE: i64 = -32016;
 
 /// A value in base58.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -239,7 +244,11 @@ impl Node {
         let requests: Vec<_> = requests.collect();
         self.limiter.acquire(requests.len() as u32, priority).await.map_err(|Paused| CallError::Throttled)?;
         let sent_at = std::time::Instant::now();
-        let timeout = if priority == Priority::Live { LIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let timeout = match priority {
+            Priority::Live => LIVE_TIMEOUT,
+            Priority::Bulk if calls.iter().any(|call| call.0 == SCAN_METHOD) => SCAN_TIMEOUT,
+            Priority::Bulk => BULK_TIMEOUT,
+        };
         let client = Arc::clone(&self.client.lock());
         let Ok(response) = tokio::time::timeout(timeout, self.post_request(&client, &requests)).await else {
             self.discard_connections(&client);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use quorate_transaction::{Address, Hash};
+use quorate_transaction::{Address, Hash, WatchRule};
 use quorate_types::{ExecutionError, IntentKey, Slot};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -129,7 +129,13 @@ impl SolanaConnection {
         let pool = self.pool.get_status();
         let frequent_error = pool.last_error.clone().filter(|_| pool.has_frequent_errors());
         let health_error = pool.health_error.filter(|_| pool.start_slot.is_none());
-        self.tips.get_last_poll().error.or(health_error).or(frequent_error).or_else(|| self.sender.find_problem())
+        let problem = self.tips.get_last_poll().error.or(health_error).or(frequent_error);
+        problem.or_else(|| self.sender.find_problem()).or_else(|| {
+            let bank = self.tips.get_tip().confirmed;
+            self.accounts
+                .find_problem(bank.as_deref())
+                .or_else(|| self.blocks.stream.as_ref()?.find_problem(bank.as_deref()))
+        })
     }
 }
 
@@ -224,8 +230,8 @@ impl SolanaConnection {
         self.blocks.fee_payer_filter.get_or_init(|| filter);
     }
 
-    /// Lets the subscriptions of a recovering executor leave out blocks that name none of the keys of `lister`. Only the
-    /// first call counts.
+    /// Lets the subscriptions of a recovering executor leave out blocks that name none of the keys of `lister`, and lets
+    /// streamed blocks hold only the transactions of those keys. Only the first call counts.
     pub fn set_key_lister(&self, lister: KeyLister) {
         self.blocks.key_lister.get_or_init(|| lister);
     }
@@ -239,7 +245,8 @@ impl SolanaConnection {
     /// Like [`crate::ChainFeed::subscribe_blocks`], without a gap and slowly enough to delay no other call.
     pub fn subscribe_skipped_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
         let limiter = Some(Arc::new(RateLimiter::new(self.settings.compute_audit_rate())));
-        Ok(self.follow_source(BlockSource { key_lister: Arc::default(), limiter, ..self.blocks.clone() }, from_slot))
+        let source = BlockSource { key_lister: Arc::default(), limiter, stream: None, ..self.blocks.clone() };
+        Ok(self.follow_source(source, from_slot))
     }
 
     /// Returns the number of nodes that a quorum may share.
@@ -256,7 +263,8 @@ impl SolanaConnection {
     ) -> Result<Subscription<Block>, LedgerError> {
         let shared = self.pool.list_indexes(NodeRole::Shared);
         let nodes = fallback_index.map_or(shared.clone(), |index| shared.start + index..shared.start + index + 1);
-        Ok(self.follow_blocks(nodes, from_slot.max(self.settings.first_block_height).max(1)))
+        let source = BlockSource { nodes, stream: None, ..self.blocks.clone() };
+        Ok(self.follow_source(source, from_slot.max(self.settings.first_block_height).max(1)))
     }
 
     /// Yields the blocks of [`crate::ChainFeed::subscribe_blocks`] once they are confirmed, which proves nothing.
@@ -271,6 +279,11 @@ impl SolanaConnection {
 impl SolanaConnection {
     pub fn get_table_cache(&self) -> &Arc<TableCache> {
         &self.tables
+    }
+
+    /// Replaces the accounts to stream. The previous ones stay readable until the new ones have been read.
+    pub fn set_watch_rules(&self, rules: &[WatchRule]) {
+        self.accounts.set_rules(rules);
     }
 
     /// Returns the balance of each address.

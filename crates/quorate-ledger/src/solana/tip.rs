@@ -22,7 +22,8 @@ use super::heights::{PeerAnchors, find_verified_height};
 use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{
-    Base58, Call, CallError, ClusterCheck, Contextual, Reply, create_accounts_call, create_error, parse_accounts,
+    Base58, Call, CallError, ClusterCheck, Contextual, MIN_CONTEXT_SLOT_CODE, Reply, create_accounts_call,
+    create_error, parse_accounts,
 };
 use crate::{HeightAnchor, LedgerError};
 
@@ -43,7 +44,6 @@ const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(600);
 const ANCHOR_AGE_BLOCKS: usize = 32;
 /// After this long without a new bank, the polls ask for one of any slot.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_CONTEXT_SLOT_CODE: i64 = -32016;
 
 /// The Solana slot and the height of one block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -79,6 +79,7 @@ pub struct Chain {
     /// What `getHealth` reports.
     pub lag_slots: Slot,
     pub lacks_health: bool,
+    pub lacks_program_accounts: bool,
     /// `getLatestBlockhash` and `getEpochInfo` add this to the height.
     pub height_error: i64,
     /// `getEpochInfo` adds this to the slot.
@@ -173,6 +174,25 @@ impl Chain {
                 add_context(
                     addresses.map(|address| self.describe_account(address.as_str().unwrap(), tip, options)).collect(),
                 )
+            }
+            "getProgramAccounts" if self.lacks_program_accounts => {
+                return Err(json!({"code": -32010, "message": "excluded from account secondary indexes"}));
+            }
+            // It ignores the filters, which the connection applies again.
+            "getProgramAccounts" => {
+                let accounts = self.accounts.iter().filter(|(_, account)| parameters[0] == account.owner.to_string());
+                let describe_entry = |address: &String| json!({"pubkey": address, "account": self.describe_account(address, tip, options)});
+                add_context(accounts.map(|(address, _)| describe_entry(address)).collect())
+            }
+            "getSignatureStatuses" => {
+                let find_status = |signature: &Value| {
+                    self.transactions.range(..=tip).find_map(|(&height, entries)| {
+                        let entry = entries.iter().find(|entry| entry["transaction"]["signatures"][0] == *signature)?;
+                        let (slot, error) = (convert_to_slot(height), &entry["meta"]["err"]);
+                        Some(json!({"slot": slot, "err": error, "confirmationStatus": "confirmed"}))
+                    })
+                };
+                add_context(parameters[0].as_array().unwrap().iter().map(find_status).collect())
             }
             "getBlocks" => {
                 let slots = (1..=tip).filter(|height| !self.missing_heights.contains(height)).map(convert_to_slot);
@@ -333,6 +353,7 @@ impl Fixture {
         let mut settings = SolanaSettings {
             rpc_urls: chains[..node_count].iter().map(start_node).collect(),
             shared_rpc_urls: Vec::new(),
+            geyser_url: None,
             max_requests_per_s: 5_000,
             slot_duration: Duration::from_millis(200),
             genesis_hash: Hash::default(),

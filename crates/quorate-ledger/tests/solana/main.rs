@@ -4,8 +4,11 @@ mod cold_starts;
 mod fallbacks;
 mod fixture;
 mod front_ends;
+#[path = "../../../../tests/solana/geyser-plugin/src/server.rs"]
+mod geyser_server;
 mod inputs;
 mod reading;
 mod records;
 mod sending;
 mod stopping;
+mod streams;

@@ -58,7 +58,7 @@ pub struct HealthInput {
     pub followed_slot: Slot,
     pub backlog_us: u64,
     pub configuration_hash: [u8; 4],
-    pub node_hashes: [u32; 2],
+    pub node_hashes: [u32; 3],
     /// See [`HealthReport::mismatch_field`].
     pub mismatch_field: Option<u8>,
     pub counts: IntentCounts,

@@ -81,11 +81,11 @@ fn empty_default_fee_payer_leaves_an_executor_ready_while_another_is_funded() {
 
 #[test]
 fn ledger_node_that_a_quorum_shares_is_a_problem() {
-    let evaluate_nodes = |hashes: [[u32; 2]; 5]| {
+    let evaluate_nodes = |hashes: [[u32; 3]; 5]| {
         evaluate_members(|members| (0..5).for_each(|index| members[index].report.node_hashes = hashes[index]))
     };
-    assert_eq!(evaluate_nodes([[1, 0], [1, 1], [2, 0], [2, 0], [3, 0]]), HealthStatus::HEALTHY);
-    let health = evaluate_nodes([[1, 0], [1, 0], [2, 0], [2, 1], [3, 0]]);
+    assert_eq!(evaluate_nodes([[1, 0, 0], [1, 1, 1], [2, 0, 0], [2, 0, 0], [3, 0, 0]]), HealthStatus::HEALTHY);
+    let health = evaluate_nodes([[1, 0, 0], [1, 0, 0], [2, 0, 0], [2, 4, 1], [3, 0, 0]]);
     assert_eq!(summarize(&health), ("degraded", 2, true));
     assert_eq!(health.iter_problems().collect::<Vec<_>>(), [(SharedLedgerNode, ExecutorSet(0b01011))]);
 }

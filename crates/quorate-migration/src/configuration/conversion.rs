@@ -60,7 +60,9 @@ pub fn convert_files(source: &ClusterLayout, target: &ClusterLayout, undone: &Cl
         record_payer.save(&directory.join(&file.record_payer.key_file))?;
         files.push(file);
     }
-    let cluster = ClusterDraft { files, addresses, topologies: vec![topology], limits, tokens }.sign(target)?;
+    let cluster =
+        ClusterDraft { files, addresses, topologies: vec![topology], limits, tokens, watch_rules: Vec::new() }
+            .sign(target)?;
     cluster.save(target)?;
     replace_client_authority(target, &read_text(&source.get_ca_certificate_path())?, &cluster.ca_pem)?;
     Ok(notes)

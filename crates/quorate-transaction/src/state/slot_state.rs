@@ -9,7 +9,7 @@ use solana_address::Address;
 use solana_hash::Hash;
 
 use super::account_map::{AccountEntry, AccountMap};
-use super::{Account, Rent, SlotUpdate, Snapshot, TableSource};
+use super::{Account, Rent, SlotUpdate, Snapshot, StreamedState, TableSource};
 
 /// The number of blockhashes that a state retains, its own included.
 pub const BLOCKHASH_HISTORY_SLOTS: usize = 1024;
@@ -29,14 +29,21 @@ pub struct SlotState {
 /// The limits of a state that was read from a Solana node.
 #[derive(Clone, Debug)]
 pub struct WatchedState {
-    /// The only accounts that the state can hold.
+    /// The accounts that the polls read.
     pub addresses: Arc<[Address]>,
-    /// `None` if the executor missed the block, and so knows only its blockhashes.
+    /// `None` if the polls missed the block, so that the state lacks their accounts.
     pub solana_slot: Option<Slot>,
+    pub streamed: StreamedState,
     pub tables: Arc<dyn TableSource>,
     pub rent: Rent,
     /// The start of [`SlotState::get_time_range_ms`].
     pub min_time_ms: u64,
+}
+
+impl WatchedState {
+    pub fn is_complete(&self) -> bool {
+        self.solana_slot.is_some() && !matches!(self.streamed, StreamedState::Missing)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,6 +73,10 @@ impl SlotState {
 
     pub fn get_watched_state(&self) -> Option<&WatchedState> {
         self.watched.as_ref()
+    }
+
+    pub fn get_watched_state_mut(&mut self) -> Option<&mut WatchedState> {
+        self.watched.as_mut()
     }
 
     pub fn get_rent(&self) -> Rent {

@@ -32,6 +32,11 @@ impl SlotWindow {
         Ok(())
     }
 
+    /// Returns the states by age. Clones of this window do not change.
+    pub fn get_states_mut(&mut self) -> &mut [SlotState] {
+        Arc::make_mut(&mut self.states)
+    }
+
     pub fn get_newest_slot(&self) -> Slot {
         self.get_newest_state().get_slot()
     }
@@ -40,10 +45,9 @@ impl SlotWindow {
         &self.states[0]
     }
 
-    /// Returns a mask in which bit `i` is set if the executor missed the block `i` before the newest.
+    /// Returns a mask in which bit `i` is set if the executor lacks accounts of the block `i` before the newest.
     pub fn find_incomplete_slots(&self) -> u8 {
-        let is_missed =
-            |state: &SlotState| state.get_watched_state().is_some_and(|watched| watched.solana_slot.is_none());
+        let is_missed = |state: &SlotState| state.get_watched_state().is_some_and(|watched| !watched.is_complete());
         self.states.iter().rev().fold(0, |mask, state| mask << 1 | u8::from(is_missed(state)))
     }
 

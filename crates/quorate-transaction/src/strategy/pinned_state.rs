@@ -7,7 +7,7 @@ use quorate_types::{RefusalReason, Slot};
 use solana_address::Address;
 
 use crate::state::{LookupTable, parse_lookup_table};
-use crate::{Account, SlotState, Strategy, ValidationError};
+use crate::{Account, SlotState, Strategy, StreamedState, ValidationError};
 
 /// A leader resolves lookup tables in its root block, and silently drops a transaction with entries that are not there.
 /// The entries of a watched table's last extension are therefore left out for this long.
@@ -71,10 +71,12 @@ impl<'a> PinnedState<'a> {
     /// Returns the pinned block's slot as Solana's programs see it.
     pub fn read_solana_slot(&self) -> Result<Slot, RefusalReason> {
         let slot = self.state.get_watched_state().map_or(Some(self.get_slot()), |watched| watched.solana_slot);
-        slot.ok_or_else(|| {
-            self.reads.has_missed_input.set(true);
-            RefusalReason::PinUnavailable
-        })
+        slot.ok_or_else(|| self.record_missed_input())
+    }
+
+    fn record_missed_input(&self) -> RefusalReason {
+        self.reads.has_missed_input.set(true);
+        RefusalReason::PinUnavailable
     }
 
     pub(crate) fn has_missed_input(&self) -> bool {
@@ -142,12 +144,18 @@ impl<'a> PinnedState<'a> {
         select_hash: impl FnOnce(&mut InputHashes) -> &mut u64,
         address: &Address,
     ) -> Result<&'a Account, RefusalReason> {
-        if self.state.get_watched_state().is_some_and(|watched| !watched.addresses.contains(address)) {
-            let detail = format_args!("account {address} is not in ledger.watched_accounts");
-            return Err(self.describe_refusal(RefusalReason::AccountNotWatched, detail));
-        }
-        self.read_solana_slot()?;
-        let entry = self.state.get_account_entry(address);
+        let reject_address =
+            |cause| self.describe_refusal(RefusalReason::AccountNotWatched, format_args!("account {address} {cause}"));
+        let unpolled = self.state.get_watched_state().filter(|watched| !watched.addresses.contains(address));
+        let entry = match unpolled.map(|watched| &watched.streamed) {
+            None => self.read_solana_slot().map(|_| self.state.get_account_entry(address))?,
+            Some(StreamedState::Disabled) => return Err(reject_address("is not in ledger.watched_accounts")),
+            Some(StreamedState::Missing) => return Err(self.record_missed_input()),
+            // A strategy may take `account_not_found` for an empty account, and this one may exist with another owner.
+            Some(StreamedState::Present(accounts)) => Some(accounts.get_entry(address).ok_or_else(|| {
+                reject_address("does not exist, or matches neither ledger.watch nor ledger.watched_accounts")
+            })?),
+        };
         self.record_read(select_hash, entry.map_or(0, |entry| entry.hash));
         self.reads.last_read_address.set(Some(*address));
         entry.map(|entry| &entry.account).ok_or_else(|| {

@@ -117,6 +117,7 @@ pub fn create_watched_window(snapshot: &Snapshot, solana_slot: Option<Slot>, tab
     let watched = WatchedState {
         addresses,
         solana_slot,
+        streamed: Default::default(),
         tables: Arc::new(FixedTables(table_entries.into())),
         rent: Default::default(),
         min_time_ms: snapshot.time_ms,

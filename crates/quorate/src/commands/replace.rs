@@ -26,11 +26,21 @@ pub struct Arguments {
     /// The new machine's Solana node. Required if no other executor uses the old machine's.
     #[arg(long, value_name = "URL")]
     solana_rpc_url: Option<String>,
+    /// The new machine's Yellowstone gRPC server. Required if no other executor uses the old machine's.
+    #[arg(long, value_name = "URL")]
+    solana_geyser_url: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { cluster, executor, address, listen_address, api_host, solana_rpc_url } = arguments;
-    let machine = Machine { listen_address, api_host, solana_rpc_url, ..Machine::from_address(address.clone()) };
+    let Arguments { cluster, executor, address, listen_address, api_host, solana_rpc_url, solana_geyser_url } =
+        arguments;
+    let machine = Machine {
+        listen_address,
+        api_host,
+        solana_rpc_url,
+        solana_geyser_url,
+        ..Machine::from_address(address.clone())
+    };
     cluster.open_directory()?.replace_machine(&executor, &machine)?;
     print_line(format_args!("{executor} has new keys and the address {address}."))?;
     print_line("1. Stop the old machine's executor for good.")?;
