@@ -1,8 +1,11 @@
 //! Times the libraries that this crate chose between: four signers, and `solana_message` against its own compiler.
 //!
-//! `cargo run --release -p quorate-transaction --example library_benchmark`
+//! `cargo run --release -p quorate-transaction --example library_benchmark [THREAD_COUNT]`
+//!
+//! With as many threads as the machine has CPUs, it shows the times beside a busy SMT sibling.
 
 use std::hint::black_box;
+use std::sync::{Barrier, OnceLock};
 use std::time::Instant;
 
 use ed25519_dalek::Signer;
@@ -16,16 +19,27 @@ use quorate_types::{IntentKey, Request, RequestFlags};
 const ROUND_COUNT: usize = 51;
 const BATCH_SIZE: usize = 256;
 
-/// Runs the candidates alternately, so that a change of CPU speed affects all of them.
-fn compare_candidates(candidates: &[(&str, &dyn Fn(usize))]) {
-    let mut durations_us = vec![Vec::new(); candidates.len()];
-    for _ in 0..ROUND_COUNT {
-        for ((_, operation), durations_us) in candidates.iter().zip(&mut durations_us) {
-            let start = Instant::now();
-            (0..BATCH_SIZE).for_each(operation);
-            durations_us.push(start.elapsed().as_secs_f64() * 1e6 / BATCH_SIZE as f64);
+static THREAD_COUNT: OnceLock<usize> = OnceLock::new();
+
+/// Runs the candidates alternately, so that a change of CPU speed affects all of them. All threads run the same one.
+fn compare_candidates(candidates: &[(&str, &(dyn Fn(usize) + Sync))]) {
+    let barrier = Barrier::new(*THREAD_COUNT.wait());
+    let run_rounds = || {
+        let mut durations_us = vec![Vec::new(); candidates.len()];
+        for _ in 0..ROUND_COUNT {
+            for ((_, operation), durations_us) in candidates.iter().zip(&mut durations_us) {
+                barrier.wait();
+                let start = Instant::now();
+                (0..BATCH_SIZE).for_each(operation);
+                durations_us.push(start.elapsed().as_secs_f64() * 1e6 / BATCH_SIZE as f64);
+            }
         }
-    }
+        durations_us
+    };
+    let durations_us = std::thread::scope(|scope| {
+        (1..*THREAD_COUNT.wait()).for_each(|_| drop(scope.spawn(run_rounds)));
+        run_rounds()
+    });
     for ((name, _), mut durations_us) in candidates.iter().zip(durations_us) {
         durations_us.sort_by(f64::total_cmp);
         println!("{name}: minimum {:.2} us, median {:.2} us", durations_us[0], durations_us[ROUND_COUNT / 2]);
@@ -37,20 +51,20 @@ fn compare_signers() {
     let aws_lc = FeePayer::from_seed(seed);
     let graviola = graviola::signing::eddsa::Ed25519SigningKey::from_bytes(&seed).expect("the seed has 32 bytes");
     let dalek = ed25519_dalek::SigningKey::from_bytes(&seed);
-    assert_eq!([graviola.sign(&message), dalek.sign(&message).to_bytes()], [aws_lc.sign_message(&message).0; 2]);
+    assert_eq!([graviola.sign(&message), dalek.sign(&message).to_bytes()], [aws_lc.sign_with_aws_lc(&message).0; 2]);
     let wrapper = aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(&seed).expect("the seed has 32 bytes");
     compare_candidates(&[
-        ("sign, aws-lc", &|_| _ = black_box(aws_lc.sign_message(black_box(&message)))),
+        ("sign, aws-lc", &|_| _ = black_box(aws_lc.sign_with_aws_lc(black_box(&message)))),
         ("sign, aws-lc-rs", &|_| _ = black_box(wrapper.sign(black_box(&message)))),
         ("sign, graviola", &|_| _ = black_box(graviola.sign(black_box(&message)))),
         ("sign, ed25519-dalek", &|_| _ = black_box(dalek.sign(black_box(&message)))),
-        ("sign nothing, aws-lc", &|_| _ = black_box(aws_lc.sign_message(black_box(&[])))),
+        ("sign nothing, aws-lc", &|_| _ = black_box(aws_lc.sign_with_aws_lc(black_box(&[])))),
         ("sign nothing, graviola", &|_| _ = black_box(graviola.sign(black_box(&[])))),
     ]);
     println!("crypto_mb: {:?}", check_batch_signer());
     let jobs = [(&aws_lc, &message[..]); 8];
     compare_candidates(&[
-        ("batch of 2, aws-lc-rs", &|_| _ = black_box(sign_messages(&jobs[..2]))),
+        ("batch of 2, without lanes", &|_| _ = black_box(sign_messages(&jobs[..2]))),
         ("batch of 3", &|_| _ = black_box(sign_messages(&jobs[..3]))),
         ("batch of 4", &|_| _ = black_box(sign_messages(&jobs[..4]))),
         ("batch of 6", &|_| _ = black_box(sign_messages(&jobs[..6]))),
@@ -96,6 +110,8 @@ fn compare_compilers() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let thread_count = std::env::args().nth(1).map_or(Ok(1), |text| text.parse())?;
+    THREAD_COUNT.get_or_init(|| thread_count);
     compare_signers();
     compare_compilers()
 }

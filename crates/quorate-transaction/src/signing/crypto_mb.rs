@@ -96,7 +96,7 @@ impl CryptoMb {
                 let block_count = if lane == round % LANE_COUNT { 10 } else { (round + 3 * lane) % 10 };
                 (&keys[lane], &text[lane * 37..][..block_count * BLOCK_BYTES + round * LANE_COUNT + lane])
             });
-            check_lanes(jobs, jobs.map(|(key, message)| key.sign_message(message)))
+            check_lanes(jobs, jobs.map(|(key, message)| key.sign_with_aws_lc(message)))
         })
     }
 
@@ -111,7 +111,9 @@ impl CryptoMb {
         let sampled_lane =
             call_index.is_multiple_of(SAMPLE_INTERVAL).then(|| call_index / SAMPLE_INTERVAL % jobs.len());
         let (signatures, status, _) = self.call_library(jobs);
-        if status != 0 || sampled_lane.is_some_and(|lane| signatures[lane] != jobs[lane].0.sign_message(jobs[lane].1)) {
+        if status != 0
+            || sampled_lane.is_some_and(|lane| signatures[lane] != jobs[lane].0.sign_with_aws_lc(jobs[lane].1))
+        {
             self.has_failed.store(true, Ordering::Relaxed);
             tracing::error!(status, ?sampled_lane, "{LIBRARY_NAME} has signed wrongly; signing with aws-lc-rs only");
             return None;
