@@ -91,3 +91,16 @@ I expected its AVX2 SHA-512 to gain a microsecond, because aws-lc takes the scal
 So two thirds are s2n-bignum's curve arithmetic, which both libraries share, and a third is hashing. A four-lane SHA-512 would save about 2.5 µs (estimated), and a batched inversion about 1. No library offers either with that
 arithmetic. dalek takes another hash, but its curve is 10 µs slower. aws-lc and graviola compile their hash in, so the prediction above cannot reach it. Composing RFC 8032 from s2n-bignum's functions would be our own cryptography.
 What is left is to sign fewer copies.
+
+## Beside a busy sibling
+
+Those figures are of an idle core, and under load two vCPUs share one. `library_benchmark 32` on the same kind of machine, one run, the median batch in microseconds:
+
+| signer | 1,150 bytes | empty message |
+| --- | --- | --- |
+| `ED25519_sign` of aws-lc-sys | 21.46 | 13.87 |
+| **graviola** | 20.61 | 13.72 |
+
+Its AVX2 SHA-512 has fewer instructions, which counts only when a sibling competes for the core. So a key now uses graviola where `is_cpu_supported` says so, and aws-lc elsewhere and as the reference for crypto_mb.
+
+`commonware-cryptography-curve25519`, `solana-ed25519` and `ed25519-simd` were looked at too, but not timed: none offers a call that signs several messages, and no Rust library that was found has a four-lane SHA-512 for AVX2.

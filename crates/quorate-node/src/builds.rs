@@ -21,6 +21,8 @@ struct Build {
 pub struct BuildBatch<W> {
     builds: Vec<Build>,
     max_count: usize,
+    /// The batch takes this many requests if that is more than `max_count`.
+    pub batching_count: usize,
     /// Empty between two calls.
     inputs: Vec<ShardInput<W>>,
 }
@@ -28,7 +30,7 @@ pub struct BuildBatch<W> {
 impl<W> BuildBatch<W> {
     /// `max_count` is at most [`MAX_BUILD_BATCH_COUNT`]. Only the members of one batch of intents can exceed it.
     pub fn new(max_count: usize) -> Self {
-        Self { builds: Vec::new(), max_count, inputs: Vec::new() }
+        Self { builds: Vec::new(), max_count, batching_count: 0, inputs: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -36,12 +38,13 @@ impl<W> BuildBatch<W> {
     }
 
     pub(super) fn count_free_lanes(&self) -> usize {
-        self.max_count.saturating_sub(self.builds.len())
+        self.max_count.max(self.batching_count).saturating_sub(self.builds.len())
     }
 
     /// Returns the lanes that the signer's last call would leave empty, if it has lanes and the batch may still grow.
     pub(super) fn count_wasted_lanes(&self) -> usize {
-        let may_grow = self.max_count == MAX_BUILD_BATCH_COUNT && self.builds.len() < MAX_FILLED_COUNT;
+        let may_grow =
+            self.max_count == MAX_BUILD_BATCH_COUNT && self.builds.len() < MAX_FILLED_COUNT + self.batching_count;
         if may_grow { self.builds.len().next_multiple_of(self.max_count) - self.builds.len() } else { 0 }
     }
 
@@ -72,9 +75,14 @@ impl SharedBacklog {
 }
 
 impl<D: Driver> Node<D> {
-    /// Returns whether a recurring backlog makes full packets worth a wait at the monotonic time `now_us`.
+    /// Returns whether a recurring backlog or a high rate makes full packets worth a wait at the monotonic time `now_us`.
     pub fn is_batching(&self, now_us: u64) -> bool {
         now_us < self.backlog.batching_until_us.load(Ordering::Relaxed)
+    }
+
+    /// Makes [`Node::is_batching`] hold until the monotonic time `until_us` at least.
+    pub fn extend_batching(&self, until_us: u64) {
+        self.backlog.batching_until_us.fetch_max(until_us, Ordering::Relaxed);
     }
 
     /// Empties `batch`, and sends each shard its results.

@@ -71,7 +71,7 @@ pub enum ShardInput<W> {
 
 impl<W> ShardInput<W> {
     /// Returns the requests of the input, whose intents are probably new.
-    pub(super) fn get_requests(&self) -> &[Request] {
+    pub fn get_requests(&self) -> &[Request] {
         match self {
             Self::ClientRequest { request, .. } | Self::Message { message: Message::Request { request, .. }, .. } => {
                 std::slice::from_ref(request)

@@ -157,7 +157,7 @@ impl Executor {
         measure_stage(Stage::PeerSend, || {
             self.control.finish_pass(now_us, &mut self.router_inputs);
             let ReplayChannel { links, schedule, .. } = &mut self.control.channel;
-            links.close_packets(now_us, schedule.take_due_peers(now_us, self.node.is_batching(now_us)));
+            links.close_packets(now_us, schedule.take_due_peers(now_us, self.node.is_batching(now_us), 0));
             links.flush(now_us, |receiver, batch| {
                 measure_stage(Stage::Harness, || batch.get_datagrams().for_each(|bytes| on_datagram(receiver, bytes)));
             });

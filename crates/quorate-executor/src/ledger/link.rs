@@ -1,7 +1,6 @@
 //! Sends transactions, receives receipts, and counts and logs what fails on the way.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -127,8 +126,8 @@ impl LedgerState {
     }
 
     fn publish_link(&self, link: &LinkStatus) {
-        if link.delay != **self.delay.load() {
-            self.delay.store(Arc::new(link.delay));
+        if link.delay != self.delay.load() {
+            self.delay.store(link.delay);
         }
         if let Some(slot) = link.newest_slot.filter(|&slot| slot != self.ledger_slot.load(Ordering::Relaxed)) {
             self.ledger_slot.store(slot, Ordering::Relaxed);

@@ -16,7 +16,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use arc_swap::{ArcSwap, ArcSwapOption};
+use arc_swap::ArcSwapOption;
+use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerConnection, LedgerError, SolanaConnection, Subscription};
 use quorate_storage::{DataDirectory, OutcomeStore};
@@ -38,7 +39,7 @@ const GAP_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct LedgerState {
     pub feed: ArcSwapOption<Feed>,
-    pub delay: ArcSwap<LedgerDelay>,
+    pub delay: AtomicCell<LedgerDelay>,
     connection: Arc<dyn LedgerConnection>,
     ownership: Ownership,
     first_subscription: Mutex<Option<FirstSubscription>>,
@@ -62,7 +63,7 @@ impl LedgerState {
     ) -> anyhow::Result<Self> {
         Ok(Self {
             feed: ArcSwapOption::empty(),
-            delay: ArcSwap::default(),
+            delay: AtomicCell::default(),
             identity: IdentityCheck::open(directory, max_blockhash_age)?,
             fallbacks: Mutex::new(FallbackReaders::new(
                 connection.as_solana().map_or(0, SolanaConnection::count_shared_fallbacks),

@@ -2,7 +2,7 @@
 //!
 //! Each packet costs its headers and two system calls, so a link sends at most one partial packet per interval. The
 //! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all. Under a
-//! recurring backlog the CPU time matters more than a millisecond, so the interval is longer.
+//! recurring backlog or at a high rate the CPU time matters more than a millisecond, so the interval is longer.
 
 use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT};
 use quorate_wire::Cluster;
@@ -51,9 +51,9 @@ impl FlushSchedule {
     }
 
     /// Returns the peers whose packets are due at `now_us`, and counts them as sent.
-    pub fn take_due_peers(&mut self, now_us: u64, is_batching: bool) -> ExecutorSet {
+    pub fn take_due_peers(&mut self, now_us: u64, is_batching: bool, min_interval_us: u64) -> ExecutorSet {
         let due_peers = self.open_peers.filter(|peer| self.links[peer].next_flush_us <= now_us);
-        let min_interval_us = if is_batching { MIN_BATCHING_INTERVAL_US } else { 0 };
+        let min_interval_us = min_interval_us.max(if is_batching { MIN_BATCHING_INTERVAL_US } else { 0 });
         for peer in due_peers.iter() {
             self.links[peer].next_flush_us = now_us + self.links[peer].interval_us.max(min_interval_us);
         }
@@ -71,7 +71,7 @@ mod tests {
         let mut schedule = FlushSchedule { links: Default::default(), open_peers: ExecutorSet::EMPTY };
         let mut is_sent = |now_us, is_urgent| {
             schedule.add_frame(now_us, ExecutorSet::from_index(1), is_urgent);
-            !schedule.take_due_peers(now_us, true).is_empty()
+            !schedule.take_due_peers(now_us, true, 0).is_empty()
         };
         let sends =
             [(0, false), (999, false), (1_000, false), (1_001, true)].map(|(us, is_urgent)| is_sent(us, is_urgent));
@@ -85,7 +85,7 @@ mod tests {
         let peers = ExecutorSet::from_count(3);
         let mut add_and_flush = |now_us, is_urgent| {
             schedule.add_frame(now_us, peers, is_urgent);
-            let due_peers: Vec<_> = schedule.take_due_peers(now_us, false).iter().collect();
+            let due_peers: Vec<_> = schedule.take_due_peers(now_us, false, 0).iter().collect();
             (due_peers, schedule.get_next_flush_us(), schedule.get_sent_before_us())
         };
         assert_eq!(add_and_flush(1000, false), (vec![0, 1, 2], u64::MAX, u64::MAX));

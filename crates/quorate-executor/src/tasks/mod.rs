@@ -7,6 +7,7 @@ mod solana;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::executor::block_on;
 use parking_lot::Mutex;
@@ -151,6 +152,10 @@ impl Tasks {
         self.node.get_driver().ledger.run_link(|landings| {
             landings.iter().for_each(|&(key, block)| batches.push(key.to_prefix(), ShardInput::Receipt { key, block }));
             self.node.send_to_shards(&mut batches);
+            if !landings.is_empty() {
+                let interval_us = self.node.get_driver().queues.scheduler.get_intervals().receipt_read_us;
+                std::thread::sleep(Duration::from_micros(interval_us));
+            }
         })
     }
 

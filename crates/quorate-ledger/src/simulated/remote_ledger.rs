@@ -18,6 +18,8 @@ use crate::{Block, SendFailure, SendReport, StateMessage, Submission};
 
 /// The most submissions in one system call: generic segmentation offload (GSO) takes at most 65,507 bytes.
 const MAX_SEGMENT_COUNT: usize = 65_507 / SUBMISSION_BYTES;
+/// A busy executor reads its receipts once per millisecond, so one read must take all that have arrived.
+const MAX_RECEIVE_CALL_COUNT: usize = 16;
 /// The headers of IPv6 and UDP.
 const PACKET_HEADER_BYTES: usize = 48;
 /// The kernel doubles it. A write fails beyond that, so copies wait in this machine's transmit queue for at most 4 ms
@@ -188,29 +190,31 @@ impl RemoteLedger {
     /// Waits at most `timeout` for replies, and passes each to `handle_reply`. An error counts as a lost datagram.
     pub fn receive_receipts(&self, timeout: Duration, handle_reply: &mut dyn FnMut(LedgerReply)) {
         let mut buffers = self.receive_buffers.lock().expect("a reply handler panicked");
-        let result =
-            self.socket.receive_datagrams(&mut buffers, timeout, |bytes, metadata| match Datagram::decode(bytes) {
-                Ok(Datagram::Receipts(receipts)) => {
-                    receipts.iter().for_each(|&receipt| handle_reply(LedgerReply::Receipt(receipt)));
+        let mut handle_datagram = |bytes: &[u8], metadata: &quinn_udp::RecvMeta| match Datagram::decode(bytes) {
+            Ok(Datagram::Receipts(receipts)) => {
+                receipts.iter().for_each(|&receipt| handle_reply(LedgerReply::Receipt(receipt)));
+            }
+            Ok(Datagram::Pong { ping, newest_slot, ledger_time_ns }) if ping.nonce == self.ping_nonce => {
+                let elapsed = self.created_at.elapsed();
+                let sent_after = Duration::from_nanos(ping.sent_at_ns).min(elapsed);
+                let now = Duration::from_nanos(get_unix_time_ns());
+                let unread = metadata.timestamp.map_or(Duration::ZERO, |received| now.saturating_sub(received));
+                let (round_trip, sent_at) =
+                    ((elapsed - sent_after).saturating_sub(unread), self.created_at + sent_after);
+                handle_reply(LedgerReply::Pong { round_trip, sent_at, newest_slot, ledger_time_ns });
+            }
+            Ok(Datagram::ProbeReply { nonce, hello }) => {
+                let sent_after = Duration::from_micros(nonce.wrapping_sub(self.ping_nonce));
+                if let Some(round_trip) = self.created_at.elapsed().checked_sub(sent_after) {
+                    handle_reply(LedgerReply::ProbeReply { round_trip, hello });
                 }
-                Ok(Datagram::Pong { ping, newest_slot, ledger_time_ns }) if ping.nonce == self.ping_nonce => {
-                    let elapsed = self.created_at.elapsed();
-                    let sent_after = Duration::from_nanos(ping.sent_at_ns).min(elapsed);
-                    let now = Duration::from_nanos(get_unix_time_ns());
-                    let unread = metadata.timestamp.map_or(Duration::ZERO, |received| now.saturating_sub(received));
-                    let (round_trip, sent_at) =
-                        ((elapsed - sent_after).saturating_sub(unread), self.created_at + sent_after);
-                    handle_reply(LedgerReply::Pong { round_trip, sent_at, newest_slot, ledger_time_ns });
-                }
-                Ok(Datagram::ProbeReply { nonce, hello }) => {
-                    let sent_after = Duration::from_micros(nonce.wrapping_sub(self.ping_nonce));
-                    if let Some(round_trip) = self.created_at.elapsed().checked_sub(sent_after) {
-                        handle_reply(LedgerReply::ProbeReply { round_trip, hello });
-                    }
-                }
-                _ => {}
-            });
-        if let Err(error) = result {
+            }
+            _ => {}
+        };
+        let timeouts = std::iter::once(timeout).chain([Duration::ZERO; MAX_RECEIVE_CALL_COUNT - 1]);
+        let mut results =
+            timeouts.map(|timeout| self.socket.receive_datagrams(&mut buffers, timeout, &mut handle_datagram));
+        if let Some(Err(error)) = results.find(|is_drained| !matches!(is_drained, Ok(false))) {
             self.disable_segmentation(&error);
             self.report_path_error(&error);
         }

@@ -122,6 +122,11 @@ impl Log {
         self.shared.append(&batch.0, true)
     }
 
+    /// Starts a frame at most once per `interval_us`, from the next one on.
+    pub fn set_min_sync_interval(&self, interval_us: u64) {
+        self.shared.min_sync_interval_us.store(interval_us, Ordering::Relaxed);
+    }
+
     /// Returns the ticket up to which the log is durable.
     pub fn get_synced_ticket(&self) -> Ticket {
         self.shared.synced_position.load(Ordering::Acquire)

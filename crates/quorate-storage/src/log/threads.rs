@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use quorate_scheduling::ThreadPacer;
@@ -105,6 +105,7 @@ pub(super) struct Shared {
     synced_signal: Condvar,
     /// Changes only while `queue` is locked.
     pub synced_position: AtomicU64,
+    pub min_sync_interval_us: AtomicU64,
     /// `None` after a failure.
     listener: Mutex<Option<Box<dyn LogListener>>>,
 }
@@ -120,6 +121,7 @@ impl Shared {
             segment_signal: Condvar::new(),
             synced_signal: Condvar::new(),
             synced_position: AtomicU64::new(position),
+            min_sync_interval_us: AtomicU64::new(0),
             listener: Mutex::new(Some(listener)),
         }
     }
@@ -171,8 +173,10 @@ impl Shared {
             if !queue.pending.is_empty() || (is_unsealed && (is_seal_due || queue.is_closing)) {
                 is_seal_due = false;
                 pacer.start_pass();
+                let earliest =
+                    Instant::now() + Duration::from_micros(self.min_sync_interval_us.load(Ordering::Relaxed));
                 self.commit_frame(&mut queue, buffer);
-                MutexGuard::unlocked(&mut queue, || pacer.finish_pass(None));
+                MutexGuard::unlocked(&mut queue, || pacer.finish_pass(Some(earliest)));
             } else if queue.is_closing {
                 break;
             } else if is_unsealed {

@@ -115,7 +115,7 @@ impl CryptoMb {
             || sampled_lane.is_some_and(|lane| signatures[lane] != jobs[lane].0.sign_with_aws_lc(jobs[lane].1))
         {
             self.has_failed.store(true, Ordering::Relaxed);
-            tracing::error!(status, ?sampled_lane, "{LIBRARY_NAME} has signed wrongly; signing with aws-lc-rs only");
+            tracing::error!(status, ?sampled_lane, "{LIBRARY_NAME} has signed wrongly; signing one message at a time");
             return None;
         }
         Some(signatures)

@@ -13,12 +13,12 @@ pub use temporary::SignerSecret;
 use self::crypto_mb::{CryptoMb, LANE_COUNT};
 use crate::Batch;
 
-/// With fewer messages, one call of aws-lc-rs for each is faster. `journal/signing-library.md` has the figures.
+/// With fewer messages, signing each by itself is faster. `journal/signing-library.md` has the figures.
 const MIN_LANE_COUNT: usize = 3;
 
 static CRYPTO_MB: LazyLock<Result<CryptoMb, String>> = LazyLock::new(CryptoMb::load);
 
-/// Loads and tests crypto_mb on the first call. An error says why batches are signed with aws-lc-rs instead.
+/// Loads and tests crypto_mb on the first call. An error says why each message is signed by itself instead.
 pub fn check_batch_signer() -> Result<(), &'static str> {
     CRYPTO_MB.as_ref().map(drop).map_err(String::as_str)
 }
