@@ -121,3 +121,18 @@ tests:
         eval_time: 55m
         exp_samples:
           - { labels: '{}', value: 1 }
+
+  - name: a serving group hides neither one without a quorum nor one that cannot be scraped
+    interval: 5s
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x30 }
+      - { series: 'quorate_groups{job="quorate",instance="a",group="g0"}', values: 3x30 }
+      - { series: 'quorate_serving{job="quorate",instance="a",group="g0"}', values: 1x30 }
+      - { series: 'quorate_groups{job="quorate",instance="b",group="g1"}', values: 3x30 }
+      - { series: 'quorate_serving{job="quorate",instance="b",group="g1"}', values: 0x30 }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing",alertname=~"QuorateNotServing|QuorateGroupMissing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="QuorateNotServing",group="g1"}', value: 1 }
+          - { labels: '{alertname="QuorateGroupMissing"}', value: 1 }

@@ -1,4 +1,5 @@
 # Prometheus alert rules. One scrape job is one cluster, and its name starts with "quorate".
+# With several groups, an alert that has the label "group" is about that group alone.
 # docs/metrics.md describes the metrics, and docs/operations.md the procedures.
 groups:
   - name: quorate-safety
@@ -29,15 +30,23 @@ groups:
     rules:
       - alert: QuorateNotServing
         # The second operand keeps the series while no executor can be scraped.
-        expr: (max by (job) (quorate_serving) or 0 * max by (job) (up{job=~"quorate.*"})) == 0
+        expr: (max by (job, group) (quorate_serving) or on (job) 0 * max by (job) (up{job=~"quorate.*"})) == 0
         for: 10s
         labels: { severity: critical }
         annotations:
           summary: No new intent would land.
           description: quorate status lists the causes.
 
+      - alert: QuorateGroupMissing
+        expr: max by (job) (quorate_groups) > count by (job) (max by (job, group) (quorate_groups))
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: No executor of some group can be scraped, so the intents of its keys may not land.
+          description: quorate status names the group. The scrape job must list the executors of every group.
+
       - alert: QuorateProblem
-        expr: max by (job, problem) (avg_over_time(clamp_max(quorate_problem_executors, 1)[1m:5s])) > 0.5
+        expr: max by (job, group, problem) (avg_over_time(clamp_max(quorate_problem_executors, 1)[1m:5s])) > 0.5
         for: 30s
         labels: { severity: warning }
         annotations:
@@ -45,7 +54,7 @@ groups:
           description: quorate status names the executors, and docs/operations.md describes the problem.
 
       - alert: QuorateNoQuorum
-        expr: (max by (job) (quorate_has_quorum * quorate_ready) or 0 * max by (job) (up{job=~"quorate.*"})) == 0
+        expr: (max by (job, group) (quorate_has_quorum * quorate_ready) or on (job) 0 * max by (job) (up{job=~"quorate.*"})) == 0
         for: 10s
         labels: { severity: critical }
         annotations:
@@ -53,7 +62,7 @@ groups:
           description: Start or reconnect a majority of the executors. Do not empty or restore any disk.
 
       - alert: QuorateNoQuorumMargin
-        expr: max by (job) (quorate_quorum_margin and quorate_serving == 1) == 0
+        expr: max by (job, group) (quorate_quorum_margin and quorate_serving == 1) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -141,7 +150,7 @@ groups:
   - name: quorate-ledger
     rules:
       - alert: QuorateLedgerStalled
-        expr: max by (job) (changes(quorate_newest_slot[1m])) == 0
+        expr: max by (job, group) (changes(quorate_newest_slot[1m])) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -198,7 +207,7 @@ groups:
           description: Fund it. The transactions of an empty fee payer do not land.
 
       - alert: QuorateCapNearlySpent
-        expr: max by (job, cap) (quorate_cap_spent / (quorate_cap_maximum > 0)) > 0.9
+        expr: max by (job, group, cap) (quorate_cap_spent / (quorate_cap_maximum > 0)) > 0.9
         labels: { severity: warning }
         annotations:
           summary: "Over 90% of {{ $labels.cap }} is spent."

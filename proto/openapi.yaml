@@ -109,7 +109,7 @@ paths:
   /v1/outcomes:
     get:
       operationId: listOutcomes
-      summary: Read the next page of this executor's outcomes, and wait if there is none. Scope `read`.
+      summary: Read the next page of outcomes, and wait if there is none. Scope `read`.
       parameters:
         - name: cursor
           in: query
@@ -126,6 +126,10 @@ paths:
         - name: token
           in: query
           description: Only outcomes of the API token with this name. The page ends before a landing that is still provisional.
+          schema: { type: string }
+        - name: group
+          in: query
+          description: Only outcomes of this group, such as `g1`, with that group's own cursor. The default is all groups.
           schema: { type: string }
         - name: limit
           in: query
@@ -591,6 +595,8 @@ components:
       required: [executor, is_stopped, quorum_size, is_final]
       properties:
         executor: { type: string }
+        group: { type: string }
+        group_count: { type: integer, minimum: 1, description: The cluster has stopped only once every group has. }
         is_stopped: { type: boolean }
         quorum_size: { type: integer, minimum: 0 }
         is_final:
@@ -609,6 +615,10 @@ components:
           description: Every retained outcome with an earlier slot precedes `next_cursor`. Null unless the page has caught up.
           type: [integer, "null"]
         checkpoint_time_ms: { type: [integer, "null"], description: "The same, for `time_ms`." }
+        unavailable_groups:
+          description: The groups whose outcomes cannot be read now. Later pages have them.
+          type: array
+          items: { type: string }
     FoundOutcomes:
       type: object
       additionalProperties: false
@@ -734,6 +744,8 @@ components:
         - ledger
         - configuration
       properties:
+        group: { type: string, description: This executor's group. All other fields describe only that group. }
+        group_count: { type: integer, minimum: 0 }
         name: { type: string }
         region: { type: string }
         version: { type: string }

@@ -124,6 +124,7 @@ impl ExecutorConfig {
         if let LedgerConfig::Solana(_) = self.ledger {
             cluster.settings.fence_slots = crate::ledger::SOLANA_FENCE_SLOTS;
         }
+        cluster.ownership = self.ownership.clone();
         cluster
     }
 

@@ -11,7 +11,7 @@ use quorate_config::{
     AuthorityKey, ConfigError, ConfigurationSummary, DocumentError, ExecutorConfig, ExecutorFile, Scope,
     SignedDocument, SigningKeys, TokenRecord, WithPath, read_text,
 };
-use quorate_gateway::TokenTable;
+use quorate_gateway::{Forwarder, TokenTable};
 use quorate_transaction::StrategyRegistry;
 use quorate_types::TokenId;
 use quorate_wire::HeldDocument;
@@ -120,6 +120,7 @@ pub fn convert_document(document: &SignedDocument) -> Arc<HeldDocument> {
 pub struct Reloader {
     pub node: Arc<ProcessNode>,
     pub tokens: Arc<TokenTable>,
+    pub forwarder: Option<Arc<Forwarder>>,
     pub config_path: PathBuf,
     /// As at the start.
     pub initial_config: Arc<ExecutorConfig>,
@@ -219,15 +220,21 @@ impl Reloader {
                  directory have signed documents; run `quorate apply`"
             )));
         }
+        if document.partition_map != self.config.document.partition_map {
+            let message =
+                format_args!("cluster document {id} changes the partition map, which this release cannot follow");
+            return Err(ConfigError::from_message(message));
+        }
         let config = self.config.with_document(document)?;
         let builder = config.create_builder_with_keys(&self.keys, self.get_configuration().strategies.clone())?;
         store_document(&config)?;
-        self.node.get_spending().set_caps(builder.get_message_builder().get_period_caps().clone());
+        self.node.set_caps(builder.get_message_builder().get_period_caps().clone());
         self.node.get_driver().builder.replace(builder);
         self.tokens.set_tokens(&config.document.tokens);
         if let Some(solana) = self.node.get_driver().ledger.get_solana() {
             solana.set_watch_rules(&config.document.watch_rules);
         }
+        self.forwarder.iter().for_each(|forwarder| forwarder.set_config(&config));
         self.config = config;
         self.publish_status(self.get_configuration().get_status().reload_error.clone());
         self.node.set_document(convert_document(&self.config.document));

@@ -43,6 +43,8 @@ impl StatusSources<'_> {
             state: self.health.conditions[cluster.get_own_index()].to_state().to_owned(),
             verdict: self.health.to_verdict().to_owned(),
             problems: list_problems(&self.health, self.config),
+            group: self.config.ownership.group.to_string(),
+            group_count: self.config.document.groups.len() as u32,
             quorum_margin: self.health.margin,
             ledger: Some(self.collect_ledger_status()),
             caps: self.node.get_spending().get_usage().iter().cloned().map(to_cap_status).collect(),

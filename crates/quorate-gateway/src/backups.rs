@@ -13,6 +13,7 @@ use quorate_types::{IntentKey, Priority};
 
 use crate::calls::CallTable;
 use crate::engine::{Backup, Preview, Reply, ReplySink, Waiter};
+use crate::forwarding::ForwardingSession;
 use crate::service::Service;
 use crate::tokens::Caller;
 use crate::validator::convert_rejection;
@@ -23,16 +24,19 @@ pub(crate) struct BackupSession {
     client_id: u32,
     /// The promoted backups. `None` once the stream takes no more, because it could not reply to them.
     pub calls: Mutex<Option<CallTable>>,
+    /// Takes the stream's calls and backups for other groups.
+    pub forwarding: Option<Arc<ForwardingSession>>,
 }
 
 impl BackupSession {
     pub fn new(service: Arc<Service>, caller: &Caller) -> Arc<Self> {
         let calls = Mutex::new(Some(CallTable::new(caller.usage.clone())));
-        Arc::new(Self { service, token_hash: caller.record.sha256, client_id: rand::random(), calls })
+        let forwarding = ForwardingSession::open(&service, caller);
+        Arc::new(Self { service, token_hash: caller.record.sha256, client_id: rand::random(), calls, forwarding })
     }
 
     /// Stages those of `calls` that the token permits, and replies to the others.
-    pub fn stage_backups(self: &Arc<Self>, calls: Vec<Call>) {
+    pub fn stage_backups(self: &Arc<Self>, mut calls: Vec<Call>) {
         if calls.is_empty() {
             return;
         }
@@ -41,6 +45,9 @@ impl BackupSession {
             Ok(caller) => caller,
             Err(error) => return calls.iter().for_each(|call| self.report_error(call.tag, error.clone())),
         };
+        if let Some(forwarding) = &self.forwarding {
+            calls = forwarding.forward_foreign_calls(&self.service, &caller, calls, true);
+        }
         let (token, now) = (Some(caller.usage.token_id), Instant::now());
         let held = Arc::new(HeldBackups { session: self.clone(), calls });
         self.service.stage_backups((0..).zip(&held.calls).filter_map(|(index, call)| {
@@ -70,8 +77,11 @@ impl BackupSession {
         }
     }
 
-    /// Returns whether no promoted backup lacks its reply. If so, none is promoted afterwards.
+    /// Returns whether no promoted backup or forwarded call lacks its reply. If so, no backup is promoted afterwards.
     pub fn try_close(&self) -> bool {
+        if self.forwarding.as_ref().is_some_and(|forwarding| !forwarding.is_empty()) {
+            return false;
+        }
         let mut calls = self.calls.lock();
         calls.take_if(|calls| calls.is_empty());
         calls.is_none()

@@ -189,6 +189,9 @@ impl ConnectionHandler {
                 self.service.tokens.authenticate(request.headers()).and_then(|caller| {
                     let acquire = |resource| acquire_permits(&caller, &mut account.lock(), resource);
                     permit = resource.map(acquire).transpose()?;
+                    if self.service.settings.forwarder.is_some() {
+                        caller.keep_authorization(request.headers());
+                    }
                     Ok(caller)
                 });
             let (router, meter) = (self.router.clone(), meter.clone());

@@ -1,7 +1,7 @@
 //! The gRPC service of `proto/quorate/v1/executor.proto`.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -19,15 +19,13 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::datagrams::DatagramSessions;
+use crate::forwarding::MergedReader;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::stream::IntentStream;
 use crate::tokens::{Authentication, Caller};
 use crate::wait::Wait;
 use crate::waiting_call::IdOperation;
-
-/// An outcome stream sends a page at least this often, empty if need be, and checks its token each time.
-const OUTCOME_PAGE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) fn create_router(service: Arc<Service>, sessions: DatagramSessions) -> axum::Router {
     let grpc_service = GrpcService { service, sessions };
@@ -83,20 +81,20 @@ impl Executor for GrpcService {
         let intent = intent.ok_or_else(|| ErrorCode::MalformedRequest.with_message("missing field `intent`"));
         let intent = intent.and_then(Intent::try_from).map_err(|error| self.report_error(error))?;
         let result = self.service.submit_intent(&caller, &intent, Wait::for_outcome(wait_ms)).await;
-        self.respond(result.map(|result| result.status))
+        self.respond(result)
     }
 
     async fn get_intent(&self, request: Request<GetIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, GetIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Read)?;
         let result = self.service.call_by_id(&caller, IdOperation::Get, &intent_id, Wait::for_outcome(wait_ms)).await;
-        self.respond(result.map(|result| result.status))
+        self.respond(result)
     }
 
     async fn settle_intent(&self, request: Request<SettleIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, SettleIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Submit)?;
         let result =
             self.service.call_by_id(&caller, IdOperation::Settle, &intent_id, Wait::for_outcome(wait_ms)).await;
-        self.respond(result.map(|result| result.status))
+        self.respond(result)
     }
 
     async fn get_temporary_signer(
@@ -118,14 +116,19 @@ impl Executor for GrpcService {
     ) -> Result<Response<Self::StreamOutcomesStream>, Status> {
         let (caller, request) = self.authorize(request, Scope::Read)?;
         let (tokens, token_hash) = (self.service.tokens.clone(), caller.record.sha256);
-        let reader = OutcomeReader::open(self.service.clone(), caller, request).await;
-        self.respond(reader.map(|reader| {
+        let pages = match MergedReader::open(&self.service, &caller, &request, false).await.transpose() {
+            Some(reader) => reader.map(|reader| reader.into_pages().boxed()),
+            None => OutcomeReader::open(self.service.clone(), caller, request)
+                .await
+                .map(|reader| reader.into_pages().boxed()),
+        };
+        self.respond(pages.map(|pages| {
             let check_token = move |page: Result<OutcomePage, ApiError>| -> Result<_, ApiError> {
                 let page = page?;
                 tokens.find_caller(&token_hash)?.check_scope(Scope::Read)?;
                 Ok(page)
             };
-            reader.into_pages(OUTCOME_PAGE_INTERVAL).map(move |page| check_token(page).map_err(Status::from)).boxed()
+            pages.map(move |page| check_token(page).map_err(Status::from)).boxed()
         }))
     }
 

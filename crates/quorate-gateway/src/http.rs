@@ -12,7 +12,6 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{
     ClearedAlarms, ExecutorStatus, Explanation, FindOutcomesRequest, FoundOutcomes, OutcomePage, SetStoppedRequest,
     StopState, StreamOutcomesRequest,
@@ -23,6 +22,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::calls::resolve_wait_ms;
+use crate::forwarding::MergedReader;
 use crate::history::Sample;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
@@ -161,7 +161,8 @@ struct OutcomeParameters {
     since_ms: Option<u64>,
     until_ms: Option<u64>,
     token: Option<String>,
-    limit: Option<usize>,
+    group: Option<String>,
+    limit: Option<u32>,
     wait_ms: Option<u32>,
 }
 
@@ -190,9 +191,12 @@ async fn get_metrics(RequestContext { service, authentication }: RequestContext)
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }
 
-fn create_answer(service: &Service, intent_id: &str, CallResult { status, provisional }: CallResult) -> Response {
+fn create_answer(service: &Service, intent_id: &str, result: CallResult) -> Response {
+    let CallResult { status, provisional, other_group } = result;
+    let forwarder = service.settings.forwarder.as_ref();
+    let other_names = forwarder.zip(other_group).map(|(forwarder, group)| forwarder.list_executor_names(group));
     let http_status = if status.is_final() { StatusCode::OK } else { StatusCode::ACCEPTED };
-    let mut json = status.to_json(intent_id, &service.settings.executor_names);
+    let mut json = status.to_json(intent_id, other_names.as_ref().unwrap_or(&service.settings.executor_names));
     if let Some(provisional) = provisional {
         json["provisional"] = serde_json::json!(provisional);
     }
@@ -241,14 +245,13 @@ async fn list_outcomes(
     parameters: Parameters<OutcomeParameters>,
 ) -> Result<Json<OutcomePage>, HttpError> {
     let (service, caller) = context.authorize(Scope::Read)?;
-    let Query(OutcomeParameters { cursor, since_ms, until_ms, token, limit, wait_ms }) = parameters?;
-    let limit = limit.unwrap_or(MAX_OUTCOME_PAGE_LENGTH);
-    if !(1..=MAX_OUTCOME_PAGE_LENGTH).contains(&limit) {
-        return Err(ApiError::from_field("limit", limit, format_args!("1 to {MAX_OUTCOME_PAGE_LENGTH}")).into());
-    }
+    let Query(OutcomeParameters { cursor, since_ms, until_ms, token, group, limit, wait_ms }) = parameters?;
     let wait = Duration::from_millis(resolve_wait_ms(wait_ms)?.into());
-    let request = StreamOutcomesRequest { cursor, since_ms, until_ms, token };
-    Ok(Json(OutcomeReader::open(service, caller, request).await?.read_page(limit, wait).await?))
+    let request = StreamOutcomesRequest { cursor, since_ms, until_ms, token, group, limit };
+    Ok(Json(match MergedReader::open(&service, &caller, &request, true).await? {
+        Some(mut reader) => reader.read_page(wait).await?,
+        None => OutcomeReader::open(service, caller, request).await?.read_page(wait).await?,
+    }))
 }
 
 #[derive(Default, Deserialize)]

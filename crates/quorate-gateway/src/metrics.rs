@@ -8,7 +8,7 @@ use prometheus::{
 };
 use quorate_api::proto::{CapStatus, ExecutorStatus, LatencyBucket, LedgerStatus, PeerStatus};
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
-use quorate_types::RefusalReason;
+use quorate_types::{GroupId, RefusalReason};
 use quorate_wire::Condition;
 
 /// Dense around the round trips between regions, with bounds at the promise (150 ms) and the default window.
@@ -21,6 +21,7 @@ pub(crate) struct Metrics {
     pub connection_count: IntGauge,
     pub refused_connection_count: IntCounter,
     pub stream_count: IntGauge,
+    pub forwarded_call_count: IntCounter,
     pub backup_count: IntCounter,
     pub discarded_datagram_count: IntCounter,
     pub promoted_backup_count: IntCounter,
@@ -29,6 +30,12 @@ pub(crate) struct Metrics {
     error_counts: IntCounterVec,
     answer_latency: Histogram,
     registry: Registry,
+    group: Option<GroupId>,
+}
+
+fn create_registry(group: Option<GroupId>) -> Registry {
+    Registry::new_custom(None, group.map(|group| [("group".to_owned(), group.to_string())].into()))
+        .expect(VALID_DEFINITION)
 }
 
 fn register<C: Collector + Clone + 'static>(registry: &Registry, collector: prometheus::Result<C>) -> C {
@@ -38,8 +45,9 @@ fn register<C: Collector + Clone + 'static>(registry: &Registry, collector: prom
 }
 
 impl Metrics {
-    pub fn new() -> Self {
-        let registry = Registry::new();
+    /// Every series has the label `group`, unless that is `None`.
+    pub fn new(group: Option<GroupId>) -> Self {
+        let registry = create_registry(group);
         let add_gauge = |name, help| register(&registry, IntGauge::new(name, help));
         let add_counter = |name, help| register(&registry, IntCounter::new(name, help));
         let add_counters = |name, help, label| register(&registry, IntCounterVec::new(Opts::new(name, help), &[label]));
@@ -64,6 +72,10 @@ impl Metrics {
             connection_count: add_gauge("quorate_api_connections", "Open API connections."),
             refused_connection_count: register(&registry, refused_connections),
             stream_count: add_gauge("quorate_api_streams", "Open StreamIntents calls."),
+            forwarded_call_count: add_counter(
+                "quorate_api_forwarded_calls_total",
+                "Calls for the keys of other groups.",
+            ),
             backup_count: add_counter("quorate_api_backups_total", "Backups that clients sent."),
             discarded_datagram_count: add_counter(
                 "quorate_api_discarded_datagrams_total",
@@ -77,6 +89,7 @@ impl Metrics {
             error_counts,
             answer_latency: register(&registry, Histogram::with_opts(latency_options.buckets(latency_bounds))),
             registry,
+            group,
         }
     }
 
@@ -116,7 +129,7 @@ impl Metrics {
     /// Returns the body of `GET /metrics`. `call_counts` has each token's name and number of calls. Without it, the
     /// caps and the balances are omitted too.
     pub fn encode_text(&self, status: &ExecutorStatus, call_counts: Option<Vec<(String, u64)>>) -> String {
-        let scrape = Scrape::default();
+        let scrape = Scrape { registry: create_registry(self.group) };
         add_executor_metrics(&scrape, status);
         add_health_metrics(&scrape, status);
         status.ledger.iter().for_each(|ledger| add_ledger_metrics(&scrape, ledger));
@@ -130,7 +143,6 @@ impl Metrics {
 }
 
 /// Values that are read at the time of a scrape. A name that ends in `_total` is a counter, and any other a gauge.
-#[derive(Default)]
 struct Scrape {
     registry: Registry,
 }
@@ -174,6 +186,7 @@ fn add_executor_metrics(scrape: &Scrape, status: &ExecutorStatus) {
         ("quorate_stopped", "1 while the emergency stop is applied.", status.is_stopped.into()),
         ("quorate_has_quorum", "1 while this executor reaches a quorum.", status.has_quorum.into()),
         ("quorate_clock_bounded", "1 while the clock's offset has a bound. At 0 this executor does not submit.", status.clock_offset_ms.is_some().into()),
+        ("quorate_groups", "The number of groups. With several, every series has the label `group`.", status.group_count.into()),
         ("quorate_pin_slot", "The newest slot that the fastest quorum holds.", status.pin_slot),
         ("quorate_newest_slot", "The newest slot of this executor's own ledger feed.", status.newest_slot),
         ("quorate_followed_slot", "The newest block that the block scanner has processed.", status.followed_slot),
@@ -246,7 +259,7 @@ fn add_cap_metrics(scrape: &Scrape, caps: &[CapStatus]) {
     let add = |name, help, get_value: fn(&CapStatus) -> u64| {
         scrape.add_series(name, help, ["cap"], caps.iter().map(|cap| ([cap.name.as_str()], get_value(cap) as f64)));
     };
-    add("quorate_cap_maximum", "A cap per period, in lamports or a mint's base units.", |cap| cap.maximum);
+    add("quorate_cap_maximum", "The group's share of a cap per period, in lamports or a mint's base units.", |cap| cap.maximum);
     add("quorate_cap_spent", "What has landed in the present period.", |cap| cap.spent);
     add("quorate_cap_reserved", "The further amount that this executor has reserved or spent.", |cap| cap.reserved);
 }
@@ -270,6 +283,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn every_series_names_the_group() {
+        let text = Metrics::new(Some(GroupId(3))).encode_text(&ExecutorStatus::default(), Some(Vec::new()));
+        assert!(text.lines().all(|line| line.starts_with('#') || line.contains("group=\"g3\"")), "{text}");
+    }
+
+    #[test]
     fn restricted_scrape_has_no_token_name_cap_or_balance() {
         let status = ExecutorStatus {
             caps: vec![CapStatus { name: "secret-cap".into(), ..CapStatus::default() }],
@@ -279,9 +298,9 @@ mod tests {
             }),
             ..ExecutorStatus::default()
         };
-        let text = Metrics::new().encode_text(&status, Some(vec![("secret-bot".into(), 1)]));
+        let text = Metrics::new(None).encode_text(&status, Some(vec![("secret-bot".into(), 1)]));
         assert!(["secret-cap", "secret-payer", "secret-bot"].iter().all(|name| text.contains(name)), "{text}");
-        let text = Metrics::new().encode_text(&status, None);
+        let text = Metrics::new(None).encode_text(&status, None);
         assert!(!text.contains("secret-") && text.contains("\nquorate_scrape_restricted 1"), "{text}");
     }
 }

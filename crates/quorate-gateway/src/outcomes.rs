@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt};
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
-use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, TokenId};
+use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, Slot, TokenId};
 use tokio::time::Instant;
 
 use crate::cursor::OutcomeCursor;
@@ -17,6 +17,9 @@ use crate::validator::{check_history, check_ready};
 
 /// How often a reader at the end of the store looks for new outcomes.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A stream sends a page at least this often, empty if need be, and checks its token each time.
+pub(crate) const PAGE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A stream formats this many pages at once, because that takes longer than their reads.
 const MAX_FORMATTED_PAGE_COUNT: usize = 3;
@@ -39,10 +42,18 @@ impl UnformattedPage {
     }
 }
 
+pub(crate) fn resolve_page_length(limit: Option<u32>) -> Result<usize, ApiError> {
+    match limit.map_or(MAX_OUTCOME_PAGE_LENGTH, |limit| limit as usize) {
+        length @ 1..=MAX_OUTCOME_PAGE_LENGTH => Ok(length),
+        length => Err(ApiError::from_field("limit", length, format_args!("1 to {MAX_OUTCOME_PAGE_LENGTH}"))),
+    }
+}
+
 pub(crate) struct OutcomeReader {
     service: Arc<Service>,
     caller: Arc<Caller>,
     filter: OutcomeFilter,
+    max_length: usize,
     next_sequence: u64,
     /// A checkpoint that no page has reported yet, and the number of outcomes that include those before it.
     pending_checkpoint: Option<(BlockTime, u64)>,
@@ -54,8 +65,9 @@ impl OutcomeReader {
         caller: Arc<Caller>,
         request: StreamOutcomesRequest,
     ) -> Result<Self, ApiError> {
+        let StreamOutcomesRequest { cursor, since_ms, until_ms, token, limit, .. } = request;
+        let max_length = resolve_page_length(limit)?;
         check_history(&service.get_engine_state())?;
-        let StreamOutcomesRequest { cursor, since_ms, until_ms, token } = request;
         let store = service.engine.get_outcome_store();
         let next_sequence = match cursor.as_deref().unwrap_or("earliest") {
             "earliest" => 0,
@@ -78,23 +90,23 @@ impl OutcomeReader {
             token: token.as_deref().map(TokenId::from_name),
             ..OutcomeFilter::default()
         };
-        Ok(Self { service, caller, filter, next_sequence, pending_checkpoint: None })
+        Ok(Self { service, caller, filter, max_length, next_sequence, pending_checkpoint: None })
     }
 
     /// Waits at most `wait` for an outcome after the cursor, and returns the next ones that match the filter.
-    pub async fn read_page(&mut self, max_length: usize, wait: Duration) -> Result<OutcomePage, ApiError> {
-        self.wait_for_page(max_length, wait).await?.format_rows(&self.service, &self.caller).await
+    pub async fn read_page(&mut self, wait: Duration) -> Result<OutcomePage, ApiError> {
+        self.wait_for_page(self.max_length, wait).await?.format_rows(&self.service, &self.caller).await
     }
 
-    /// Returns the pages in order: the first at once, and each later one after at most `interval`. Tasks read and format them,
+    /// Returns the pages in order: the first at once, and each later one after at most [`PAGE_INTERVAL`]. Tasks read and format them,
     /// so that a consumer that stalls holds none of its token's permits.
-    pub fn into_pages(mut self, interval: Duration) -> impl Stream<Item = Result<OutcomePage, ApiError>> {
+    pub fn into_pages(mut self) -> impl Stream<Item = Result<OutcomePage, ApiError>> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(MAX_FORMATTED_PAGE_COUNT);
         tokio::spawn(async move {
             let mut wait = Duration::ZERO;
             while let Ok(permit) = sender.reserve().await {
                 let page = tokio::select! {
-                    page = self.wait_for_page(MAX_OUTCOME_PAGE_LENGTH, std::mem::replace(&mut wait, interval)) => page,
+                    page = self.wait_for_page(self.max_length, std::mem::replace(&mut wait, PAGE_INTERVAL)) => page,
                     () = sender.closed() => return,
                 };
                 let (service, caller, is_last) = (self.service.clone(), self.caller.clone(), page.is_err());
@@ -154,25 +166,44 @@ impl OutcomeReader {
     }
 }
 
+/// A key, with the slot and the text of its id.
+type RequestedKey = (IntentKey, Option<Slot>, Option<String>);
+
+fn parse_keys(
+    FindOutcomesRequest { intent_ids, intent_keys }: FindOutcomesRequest,
+) -> Result<Vec<RequestedKey>, ApiError> {
+    let count = intent_ids.len() + intent_keys.len();
+    if count > MAX_OUTCOME_PAGE_LENGTH {
+        let message =
+            format_args!("intent_ids and intent_keys: expected at most {MAX_OUTCOME_PAGE_LENGTH}, got {count}");
+        return Err(ErrorCode::RequestTooLarge.with_message(message));
+    }
+    let parse_id = |id: String| Ok((IntentKey::from_intent_id(&id), parse_intent_id(&id)?, Some(id)));
+    let parse_key = |text: String| match IntentKey::from_hex(text.as_bytes()) {
+        Some(key) => Ok((key, None, None)),
+        None => Err(ApiError::from_field("intent_keys", format_args!("{text:?}"), "32 hex digits")),
+    };
+    let keys = intent_ids.into_iter().map(parse_id).chain(intent_keys.into_iter().map(parse_key));
+    keys.collect()
+}
+
 impl Service {
     pub async fn find_outcomes(
         self: &Arc<Self>,
         caller: &Caller,
-        FindOutcomesRequest { intent_ids, intent_keys }: FindOutcomesRequest,
+        request: FindOutcomesRequest,
     ) -> Result<FoundOutcomes, ApiError> {
-        let count = intent_ids.len() + intent_keys.len();
-        if count > MAX_OUTCOME_PAGE_LENGTH {
-            let message =
-                format_args!("intent_ids and intent_keys: expected at most {MAX_OUTCOME_PAGE_LENGTH}, got {count}");
-            return Err(ErrorCode::RequestTooLarge.with_message(message));
-        }
-        let parse_id = |id: String| Ok((IntentKey::from_intent_id(&id), parse_intent_id(&id)?, Some(id)));
-        let parse_key = |text: String| match IntentKey::from_hex(text.as_bytes()) {
-            Some(key) => Ok((key, None, None)),
-            None => Err(ApiError::from_field("intent_keys", format_args!("{text:?}"), "32 hex digits")),
-        };
-        let keys = intent_ids.into_iter().map(parse_id).chain(intent_keys.into_iter().map(parse_key));
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let Some(forwarder) = &self.settings.forwarder else { return self.find_own_outcomes(caller, request).await };
+        let keys = parse_keys(request.clone())?.into_iter().map(|(key, ..)| key).collect();
+        forwarder.find_outcomes(self, caller, request, keys).await
+    }
+
+    pub async fn find_own_outcomes(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: FindOutcomesRequest,
+    ) -> Result<FoundOutcomes, ApiError> {
+        let keys = parse_keys(request)?;
         check_history(&self.get_engine_state())?;
         let find = move |service: &Self| {
             let (store, names) = (service.engine.get_outcome_store(), service.update_names());

@@ -8,7 +8,7 @@ use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, SetStoppedR
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
 use quorate_config::{DocumentReceipt, read_text};
 use quorate_transaction::{RefusalReason, ValidationError};
-use quorate_types::{IntentKey, OutcomeStatus};
+use quorate_types::{GroupId, IntentKey, OutcomeStatus};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -51,11 +51,11 @@ impl Service {
         let server_state = StatePublisher::new(&engine_state.borrow());
         Self {
             slot_clock: SlotClock::new(settings.slot_duration),
+            metrics: Metrics::new(settings.forwarder.as_ref().map(|forwarder| forwarder.get_own_group())),
             settings,
             engine_state,
             engine,
             tokens,
-            metrics: Metrics::new(),
             call_rate,
             history: History::default(),
             server_state,
@@ -176,8 +176,13 @@ impl Service {
 
     pub async fn explain_intent(self: &Arc<Self>, caller: &Caller, intent_id: String) -> Result<Explanation, ApiError> {
         parse_intent_id(&intent_id)?;
-        check_history(&self.get_engine_state())?;
         let key = IntentKey::from_intent_id(&intent_id);
+        if let Some(forwarder) = &self.settings.forwarder
+            && let Some(group) = forwarder.find_other_owner(key)
+        {
+            return forwarder.explain_intent(caller, group, intent_id).await;
+        }
+        check_history(&self.get_engine_state())?;
         let explain =
             move |service: &Self| Ok((service.engine.explain(key).map_err(report_disk_error)?, service.update_names()));
         let ((explanation, outcome), names) = self.run_read(caller, explain).await?;
@@ -205,7 +210,10 @@ impl Service {
                 _ => report_disk_error(error),
             })?;
         tracing::warn!(token = caller.record.name, is_stopped, forces_recovery, "set the emergency stop");
+        let forwarder = self.settings.forwarder.as_ref();
         Ok(StopState {
+            group: forwarder.map_or(GroupId::FIRST, |forwarder| forwarder.get_own_group()).to_string(),
+            group_count: forwarder.map_or(1, |forwarder| forwarder.list_groups().len() as u32),
             executor: self.settings.get_executor_name().to_owned(),
             is_stopped,
             is_final,

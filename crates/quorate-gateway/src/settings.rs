@@ -2,11 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_config::{ConfigError, ExecutorConfig, TlsIdentity, TokenHash, TokenSet};
 use quorate_rules::Quorums;
 use quorate_types::ExecutorIndex;
+
+use crate::Forwarder;
 
 #[derive(Debug)]
 pub struct GatewaySettings {
@@ -26,6 +29,8 @@ pub struct GatewaySettings {
     /// The limit for HTTP/1.1 headers, an idle HTTP/1.1 connection, and the reply to an HTTP/2 ping.
     pub idle_timeout: Duration,
     pub thread_count: usize,
+    /// `None` in a cluster of one group.
+    pub forwarder: Option<Arc<Forwarder>>,
 }
 
 impl GatewaySettings {
@@ -47,6 +52,7 @@ impl GatewaySettings {
             body_timeout: Self::DEFAULT_BODY_TIMEOUT,
             idle_timeout: Self::DEFAULT_IDLE_TIMEOUT,
             thread_count,
+            forwarder: Forwarder::from_config(config)?,
         })
     }
 

@@ -1,19 +1,21 @@
 //! Authentication, scopes and the limits of each token.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use arc_swap::ArcSwap;
 use axum::http::{HeaderMap, header};
+use parking_lot::Mutex;
 use quorate_api::limits::MAX_WAITING_CALL_COUNT;
 use quorate_api::proto::Configuration;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{Scope, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
 use quorate_types::{MAX_EXECUTOR_COUNT, Priority, TokenId};
 use tokio::sync::Semaphore;
+use tonic::metadata::AsciiMetadataValue;
 
 use crate::quotas::{Permit, Quota, Resource, ResourcePool};
 
@@ -77,9 +79,25 @@ impl Usage {
 pub(crate) struct Caller {
     pub record: TokenRecord,
     pub usage: Arc<Usage>,
+    /// The header with the token's secret, which only an executor that forwards keeps. It survives a reload.
+    authorization: Arc<OnceLock<AsciiMetadataValue>>,
 }
 
 impl Caller {
+    /// `headers` have authenticated this caller.
+    pub fn keep_authorization(&self, headers: &HeaderMap) {
+        self.authorization.get_or_init(|| {
+            let mut value =
+                AsciiMetadataValue::try_from(headers[header::AUTHORIZATION].as_bytes()).expect("it is a header");
+            value.set_sensitive(true);
+            value
+        });
+    }
+
+    pub fn get_authorization(&self) -> &AsciiMetadataValue {
+        self.authorization.get().expect("an executor that forwards keeps the header of each request")
+    }
+
     pub fn acquire_permit(&self, resource: Resource) -> Result<Permit, ApiError> {
         self.usage.quota.acquire_permit(resource, &self.record.name)
     }
@@ -144,6 +162,8 @@ pub struct TokenTable {
     pool: Arc<ResourcePool>,
     callers: ArcSwap<HashMap<TokenHash, Arc<Caller>>>,
     revoked_names: ArcSwap<Vec<String>>,
+    /// Those of revoked tokens stay, because an open stream continues if a later document restores its token.
+    authorizations: Mutex<HashMap<TokenHash, Arc<OnceLock<AsciiMetadataValue>>>>,
     /// `quorate apply`, which must work whatever tokens the cluster has.
     authority: Arc<Caller>,
 }
@@ -159,8 +179,15 @@ impl TokenTable {
             max_priority: Priority::Low,
             is_previous: false,
         };
-        let authority = Arc::new(Caller { record, usage: Usage::new(AUTHORITY_NAME, &pool) });
-        let table = Self { pool, callers: ArcSwap::default(), revoked_names: ArcSwap::default(), authority };
+        let authority =
+            Arc::new(Caller { record, usage: Usage::new(AUTHORITY_NAME, &pool), authorization: Arc::default() });
+        let table = Self {
+            pool,
+            callers: ArcSwap::default(),
+            revoked_names: ArcSwap::default(),
+            authorizations: Mutex::default(),
+            authority,
+        };
         table.set_tokens(tokens);
         table
     }
@@ -172,7 +199,8 @@ impl TokenTable {
             self.callers.load().values().map(|caller| (caller.record.name.clone(), caller.usage.clone())).collect();
         let callers = tokens.records.iter().cloned().map(|record| {
             let usage = usages.entry(record.name.clone()).or_insert_with(|| Usage::new(&record.name, &self.pool));
-            (record.sha256, Arc::new(Caller { record, usage: usage.clone() }))
+            let authorization = self.authorizations.lock().entry(record.sha256).or_default().clone();
+            (record.sha256, Arc::new(Caller { record, usage: usage.clone(), authorization }))
         });
         self.callers.store(Arc::new(callers.collect()));
         self.revoked_names.store(Arc::new(tokens.revoked_names.iter().cloned().collect()));

@@ -129,8 +129,17 @@ impl RequestValidator<'_> {
     /// Fails while `time_ms` is from a clock that may be wrong, and would give a request a wrong deadline.
     pub fn check_cluster_time(&self) -> Result<(), ApiError> {
         check_ready(&self.state)?;
+        self.check_clocks()
+    }
+
+    fn check_clocks(&self) -> Result<(), ApiError> {
         let message = "this executor has not yet measured a quorum of clocks that agree";
         if self.state.has_cluster_time { Ok(()) } else { Err(ErrorCode::Recovering.with_message(message)) }
+    }
+
+    /// It needs no completed recovery, because the intent may be another group's.
+    pub fn get_default_trigger_time_ms(&self) -> Result<u64, ApiError> {
+        self.check_clocks().map(|()| self.time_ms.saturating_sub(self.max_time_lead_ms))
     }
 
     fn check_trigger_time(&self, triggered_at_ms: u64) -> Result<(), ApiError> {
@@ -221,6 +230,7 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
         Rejection::TableUnavailable => ErrorCode::LookupTableUnavailable.with_message(
             "lookup_tables: a table cannot be read, or the transaction is too large with the finalized entries",
         ),
+        Rejection::OtherGroup => ErrorCode::Internal.with_message("another group owns the intent's key"),
         Rejection::Stopped => ErrorCode::Stopped.with_message("the emergency stop is applied on this executor"),
     }
 }

@@ -3,12 +3,13 @@
 use std::future::poll_fn;
 use std::task::Poll;
 
-use quorate_api::proto::Provisional;
+use quorate_api::proto::{IntentAnswer, Provisional};
 use quorate_api::{ApiError, Intent, IntentStatus};
-use quorate_types::PendingReason;
+use quorate_types::{GroupId, PendingReason, Slot};
 use serde::Deserialize;
 
 use crate::calls::{CallEvent, CallTable};
+use crate::forwarding::clear_voters;
 use crate::service::Service;
 use crate::tokens::Caller;
 use crate::waiting_call::IdOperation;
@@ -53,23 +54,60 @@ pub(crate) struct CallResult {
     pub status: IntentStatus,
     /// Only while `status` is pending.
     pub provisional: Option<Provisional>,
+    /// The group that has answered, unless it is this executor's.
+    pub other_group: Option<GroupId>,
+}
+
+impl From<CallResult> for IntentAnswer {
+    fn from(result: CallResult) -> Self {
+        let mut answer = result.status.into();
+        if result.other_group.is_some() {
+            clear_voters(&mut answer);
+        }
+        answer
+    }
 }
 
 impl Service {
     pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
-        let mut calls = CallTable::new(caller.usage.clone());
-        calls.stage_intent(
-            self,
-            (&self.create_validator(), caller),
-            0,
-            intent,
-            intent.pinned_slot.is_some(),
-            wait.wait_ms,
-        )?;
+        match &self.settings.forwarder {
+            Some(forwarder) => forwarder.submit_intent(self, caller, intent, wait).await,
+            None => self.submit_own_intent(caller, intent, None, wait).await,
+        }
+    }
+
+    /// `min_pin_slot` bounds a default pin.
+    pub async fn submit_own_intent(
+        &self,
+        caller: &Caller,
+        intent: &Intent,
+        min_pin_slot: Option<Slot>,
+        wait: Wait,
+    ) -> Result<CallResult, ApiError> {
+        let (mut calls, validator) = (CallTable::new(caller.usage.clone()), self.create_validator());
+        let raised_slot = min_pin_slot.filter(|&slot| slot > validator.state.pin_slot);
+        let raised_intent = raised_slot.map(|slot| Intent { pinned_slot: Some(slot), ..intent.clone() });
+        let names_pin = intent.pinned_slot.is_some();
+        let intent = raised_intent.as_ref().unwrap_or(intent);
+        calls.stage_intent(self, (&validator, caller), 0, intent, names_pin, wait.wait_ms)?;
+        drop(validator);
         self.wait_for_result(calls, wait.wait_for).await
     }
 
     pub async fn call_by_id(
+        &self,
+        caller: &Caller,
+        operation: IdOperation,
+        intent_id: &str,
+        wait: Wait,
+    ) -> Result<CallResult, ApiError> {
+        match &self.settings.forwarder {
+            Some(forwarder) => forwarder.call_by_id(self, caller, operation, intent_id, wait).await,
+            None => self.call_by_own_id(caller, operation, intent_id, wait).await,
+        }
+    }
+
+    pub async fn call_by_own_id(
         &self,
         caller: &Caller,
         operation: IdOperation,
@@ -99,6 +137,6 @@ impl Service {
             poll
         })
         .await?;
-        Ok(CallResult { provisional: provisional.filter(|_| !status.is_final()), status })
+        Ok(CallResult { provisional: provisional.filter(|_| !status.is_final()), status, other_group: None })
     }
 }

@@ -76,7 +76,7 @@ impl WaitingCall {
             // The engine has read its store.
             Rejection::NoQuorum => false,
             // A read gets the same rejection.
-            Rejection::Overloaded | Rejection::Recovering | Rejection::Damaged => false,
+            Rejection::Overloaded | Rejection::Recovering | Rejection::Damaged | Rejection::OtherGroup => false,
         }
     }
 

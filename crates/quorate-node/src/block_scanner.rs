@@ -19,6 +19,7 @@ const BLOCK_DELAY_MARGIN_US: u64 = 20_000;
 const LANDING_CHUNK_COUNT: usize = 256;
 
 /// A transaction with an intent address. Anybody can send one, so it is a landing only if its fee payer is watched.
+/// The groups share the fee payers, so it is one of the group that owns its key.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockEntry {
     pub key: IntentKey,
@@ -66,6 +67,7 @@ impl<D: Driver> Node<D> {
         }
         let (mut unknown, mut digest) = (self.create_shard_batches(), LandingDigest::default());
         let fee_payers = self.get_fee_payers();
+        let entries = entries.filter(|entry| self.cluster.ownership.owns_key(entry.key));
         let mut entries = entries.filter(|entry| fee_payers.watched.contains(&entry.fee_payer)).peekable();
         let mut batch = Vec::new();
         while entries.peek().is_some() {

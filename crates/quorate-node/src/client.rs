@@ -48,7 +48,9 @@ impl<D: Driver> Node<D> {
         let max_deadline_ms = self.get_cluster_time_us() / 1000 + u64::from(u32::MAX);
         for mut backup in backups {
             backup.deadline_ms = backup.deadline_ms.min(max_deadline_ms);
-            if self.is_ready() {
+            if !self.cluster.ownership.owns_key(backup.key) {
+                self.driver.send_reply(backup.waiter, Reply::Rejected(Rejection::OtherGroup));
+            } else if self.is_ready() {
                 batches.push(backup.key.to_prefix(), ShardInput::Backup(backup));
             } else {
                 self.driver.send_reply(backup.waiter, Reply::Rejected(Rejection::Recovering));
@@ -115,7 +117,9 @@ impl<D: Driver> Node<D> {
 
     fn check_ready(&self, key: IntentKey) -> Result<(), Rejection> {
         let load = &self.shard_loads[key.to_prefix().to_shard_index(self.settings.shard_count)];
-        if !self.is_ready() {
+        if !self.cluster.ownership.owns_key(key) {
+            Err(Rejection::OtherGroup)
+        } else if !self.is_ready() {
             Err(Rejection::Recovering)
         } else if self.driver.is_quarantined(key) {
             Err(Rejection::Damaged)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use quorate_spending::{Accounts, SpendingMeter, UnsummedLandings};
-use quorate_types::{ExecutorIndex, OutcomeFilter, Slot};
+use quorate_types::{ExecutorIndex, OutcomeFilter, PeriodCaps, Slot};
 use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingLoss, SpendingRecord};
 
 use crate::{Driver, Node};
@@ -51,6 +51,12 @@ impl Sums {
 }
 
 impl<D: Driver> Node<D> {
+    /// Puts this group's share of the cluster's `caps` in force. No group knows what the others have spent.
+    pub fn set_caps(&self, mut caps: PeriodCaps) {
+        caps.caps.iter_mut().for_each(|cap| cap.maximum = self.cluster.ownership.compute_share(cap.maximum));
+        self.spending.set_caps(caps);
+    }
+
     pub fn get_spending(&self) -> &SpendingMeter {
         &self.spending
     }

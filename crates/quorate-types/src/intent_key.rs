@@ -22,10 +22,13 @@ impl IntentKey {
     }
 
     /// Returns the key of a dry run. `0xff` is invalid in UTF-8, so a dry run never consumes an intent id.
-    /// It covers the request's `parameters` and `body`, so that only equal dry runs share a result.
+    /// It covers the request's `parameters` and `body`, so that only equal dry runs share a result. It has the id's partition.
     pub fn from_dry_run(intent_id: &str, parameters: [u64; 4], body: &[u8]) -> Self {
         let body_hash: [u8; 16] = hash_parts(&[body]);
-        Self(hash_parts(&[&[0xff], parameters.map(u64::to_le_bytes).as_flattened(), &body_hash, intent_id.as_bytes()]))
+        let mut bytes: [u8; 16] =
+            hash_parts(&[&[0xff], parameters.map(u64::to_le_bytes).as_flattened(), &body_hash, intent_id.as_bytes()]);
+        bytes[4..6].copy_from_slice(&Self::from_intent_id(intent_id).0[4..6]);
+        Self(bytes)
     }
 
     /// Parses the `Display` form. Returns `None` unless `text` is 32 hex digits.

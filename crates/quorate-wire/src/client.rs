@@ -68,4 +68,6 @@ pub enum Rejection {
     LedgerUnavailable,
     /// The request needs entries of a lookup table that this executor could not read from a final block.
     TableUnavailable,
+    /// Another group owns the key. A second group that took it could land the id again.
+    OtherGroup,
 }

@@ -1,7 +1,7 @@
 //! The fixed description of a cluster, as one executor sees it.
 
 use quorate_rules::Quorums;
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Ownership};
 
 use crate::View;
 
@@ -29,6 +29,8 @@ pub struct ClusterSettings {
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub settings: ClusterSettings,
+    /// The keys on which these executors vote. It is every key unless the cluster has further groups.
+    pub ownership: Ownership,
     pub quorums: Quorums,
     pub members: ExecutorSet,
     pub peers: ExecutorSet,
@@ -91,6 +93,7 @@ impl Cluster {
             remote_index: by_total_delay[executor_count - 1],
             max_round_trip_us: 2 * settings.peer_delays_us.iter().flatten().max().copied().unwrap_or(0),
             settings,
+            ownership: Ownership::default(),
             quorums,
             members,
             peers,

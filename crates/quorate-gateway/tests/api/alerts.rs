@@ -4,8 +4,8 @@ use serde_json::Value;
 
 use crate::fixture::Fixture;
 
-/// Prometheus adds these to every series.
-const TARGET_LABELS: [&str; 2] = ["job", "instance"];
+/// Prometheus adds the first two to every series, and a cluster of several groups the third.
+const TARGET_LABELS: [&str; 3] = ["job", "instance", "group"];
 
 fn list_identifiers(text: &str) -> impl Iterator<Item = &str> {
     text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_').filter(|word| !word.is_empty())

@@ -94,6 +94,7 @@ impl Fixture {
         // The old client's pool holds closed connections.
         self.http_client = reqwest::Client::builder().no_proxy().build().unwrap();
         let settings = GatewaySettings {
+            forwarder: None,
             listen_address: self.address,
             tls_identity,
             tokens: self.tokens.clone(),

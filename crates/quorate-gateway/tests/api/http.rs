@@ -206,7 +206,10 @@ async fn emergency_stop_works_while_the_token_exceeds_its_rate() {
     for (target, is_stopped) in [("/v1/stop", true), ("/v1/resume", false)] {
         assert_eq!(
             fixture.post(target, "").await,
-            (200, json!({"executor": "us-east-1", "is_stopped": is_stopped, "is_final": false, "quorum_size": 2}))
+            (
+                200,
+                json!({"executor": "us-east-1", "group": "g0", "group_count": 1, "is_stopped": is_stopped, "is_final": false, "quorum_size": 2})
+            )
         );
         assert_eq!(fixture.engine.state.borrow().is_stopped, is_stopped);
     }

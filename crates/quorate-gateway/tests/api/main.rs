@@ -5,6 +5,7 @@ mod backups;
 mod bad_input;
 mod bodies;
 mod fixture;
+mod forwarding;
 mod grpc;
 mod grpc_errors;
 mod http;

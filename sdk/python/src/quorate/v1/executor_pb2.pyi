@@ -143,16 +143,20 @@ class ExplainIntentRequest(_message.Message):
     def __init__(self, intent_id: _Optional[str] = ...) -> None: ...
 
 class StreamOutcomesRequest(_message.Message):
-    __slots__ = ("cursor", "since_ms", "until_ms", "token")
+    __slots__ = ("cursor", "since_ms", "until_ms", "token", "group", "limit")
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     SINCE_MS_FIELD_NUMBER: _ClassVar[int]
     UNTIL_MS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
     cursor: str
     since_ms: int
     until_ms: int
     token: str
-    def __init__(self, cursor: _Optional[str] = ..., since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
+    group: str
+    limit: int
+    def __init__(self, cursor: _Optional[str] = ..., since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ..., token: _Optional[str] = ..., group: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class FindOutcomesRequest(_message.Message):
     __slots__ = ("intent_ids", "intent_keys")

@@ -6,7 +6,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "recovery_wait", "epoch", "members", "synced_members", "ledger", "configuration", "failed_count", "retained_since_ms", "doubtful_since_ms", "doubtful_through_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count", "provisional_landing_count", "checkpoint_slot", "checkpoint_time_ms")
+    __slots__ = ("name", "region", "version", "group", "group_count", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "recovery_wait", "epoch", "members", "synced_members", "ledger", "configuration", "failed_count", "retained_since_ms", "doubtful_since_ms", "doubtful_through_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count", "provisional_landing_count", "checkpoint_slot", "checkpoint_time_ms")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -24,6 +24,8 @@ class ExecutorStatus(_message.Message):
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
@@ -75,6 +77,8 @@ class ExecutorStatus(_message.Message):
     name: str
     region: str
     version: str
+    group: str
+    group_count: int
     state: str
     is_ready: bool
     is_stopped: bool
@@ -123,7 +127,7 @@ class ExecutorStatus(_message.Message):
     provisional_landing_count: int
     checkpoint_slot: int
     checkpoint_time_ms: int
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: bool = ..., is_stopped: bool = ..., has_quorum: bool = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., epoch: _Optional[int] = ..., members: _Optional[_Iterable[str]] = ..., synced_members: _Optional[_Iterable[str]] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., doubtful_since_ms: _Optional[int] = ..., doubtful_through_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., provisional_landing_count: _Optional[int] = ..., checkpoint_slot: _Optional[int] = ..., checkpoint_time_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., group: _Optional[str] = ..., group_count: _Optional[int] = ..., state: _Optional[str] = ..., is_ready: bool = ..., is_stopped: bool = ..., has_quorum: bool = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., epoch: _Optional[int] = ..., members: _Optional[_Iterable[str]] = ..., synced_members: _Optional[_Iterable[str]] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., doubtful_since_ms: _Optional[int] = ..., doubtful_through_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., provisional_landing_count: _Optional[int] = ..., checkpoint_slot: _Optional[int] = ..., checkpoint_time_ms: _Optional[int] = ...) -> None: ...
 
 class CapStatus(_message.Message):
     __slots__ = ("name", "maximum", "spent", "reserved", "period_end_s")
@@ -370,20 +374,22 @@ class StoredOutcome(_message.Message):
     def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ..., label: _Optional[str] = ..., strategy: _Optional[str] = ..., is_provisional: bool = ...) -> None: ...
 
 class OutcomePage(_message.Message):
-    __slots__ = ("outcomes", "next_cursor", "position", "end_position", "checkpoint_slot", "checkpoint_time_ms")
+    __slots__ = ("outcomes", "next_cursor", "position", "end_position", "checkpoint_slot", "checkpoint_time_ms", "unavailable_groups")
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     END_POSITION_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_SLOT_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    UNAVAILABLE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     outcomes: _containers.RepeatedCompositeFieldContainer[StoredOutcome]
     next_cursor: str
     position: int
     end_position: int
     checkpoint_slot: int
     checkpoint_time_ms: int
-    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[int] = ..., end_position: _Optional[int] = ..., checkpoint_slot: _Optional[int] = ..., checkpoint_time_ms: _Optional[int] = ...) -> None: ...
+    unavailable_groups: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[int] = ..., end_position: _Optional[int] = ..., checkpoint_slot: _Optional[int] = ..., checkpoint_time_ms: _Optional[int] = ..., unavailable_groups: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class FoundOutcomes(_message.Message):
     __slots__ = ("outcomes", "outside_retention_ids")
@@ -394,16 +400,20 @@ class FoundOutcomes(_message.Message):
     def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., outside_retention_ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class StopState(_message.Message):
-    __slots__ = ("executor", "is_stopped", "quorum_size", "is_final")
+    __slots__ = ("executor", "is_stopped", "quorum_size", "is_final", "group", "group_count")
     EXECUTOR_FIELD_NUMBER: _ClassVar[int]
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     QUORUM_SIZE_FIELD_NUMBER: _ClassVar[int]
     IS_FINAL_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     executor: str
     is_stopped: bool
     quorum_size: int
     is_final: bool
-    def __init__(self, executor: _Optional[str] = ..., is_stopped: bool = ..., quorum_size: _Optional[int] = ..., is_final: bool = ...) -> None: ...
+    group: str
+    group_count: int
+    def __init__(self, executor: _Optional[str] = ..., is_stopped: bool = ..., quorum_size: _Optional[int] = ..., is_final: bool = ..., group: _Optional[str] = ..., group_count: _Optional[int] = ...) -> None: ...
 
 class ClearedAlarms(_message.Message):
     __slots__ = ("executor", "alarm_count", "quorum_size")

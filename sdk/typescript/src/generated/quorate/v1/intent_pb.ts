@@ -393,7 +393,8 @@ export type Submitted = Message<"quorate.v1.Submitted"> & {
   slot: bigint;
 
   /**
-   * Bit i is set if the executor with index i in Hello.executor_names is in the certificate.
+   * Bit i is set if the executor with index i in Hello.executor_names is in the certificate. It is 0 in an answer that
+   * the executor has forwarded from another group.
    *
    * @generated from field: uint32 voter_mask = 4;
    */
