@@ -113,10 +113,9 @@ impl ExecutorConfig {
         self.topology.find_executor(&self.name).expect("new() found the name in the topology")
     }
 
-    /// Returns the id that data directories, peer links and epoch records carry, so that no other group accepts them. That of
-    /// the first group is the cluster's id.
+    /// See [`quorate_types::GroupId::to_key`].
     pub fn get_group_key(&self) -> [u8; 16] {
-        (u128::from_be_bytes(self.cluster_id.0) ^ u128::from(self.ownership.group.0)).to_be_bytes()
+        self.ownership.group.to_key(self.cluster_id.0)
     }
 
     pub fn create_cluster(&self) -> quorate_wire::Cluster {

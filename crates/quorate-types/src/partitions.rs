@@ -23,6 +23,12 @@ pub struct GroupNameError(String);
 impl GroupId {
     pub const FIRST: Self = Self(0);
 
+    /// Returns the id that this group's data directories, peer links and epoch records carry, so that no other group accepts
+    /// them. That of the first group is the cluster's id.
+    pub fn to_key(self, cluster_id: [u8; 16]) -> [u8; 16] {
+        (u128::from_be_bytes(cluster_id) ^ u128::from(self.0)).to_be_bytes()
+    }
+
     pub fn is_first(&self) -> bool {
         *self == Self::FIRST
     }

@@ -48,6 +48,8 @@ pub enum Guarantee {
     GaplessScan,
     /// Before its checkpoint, each executor has every outcome, and all have the same rows.
     ExactExports,
+    /// A group takes no call, vote, landing or epoch record of another.
+    OwnKeys,
     /// No executor raises an alarm without cause.
     NoFalseAlarm,
     /// Once the faults end, every executor recovers, every call is answered and a new intent lands.
@@ -87,6 +89,10 @@ const CHECKERS: [(Guarantee, Checker); 13] = [
 
 /// Returns the first violation of each safety guarantee.
 pub fn check_history(history: &History) -> Vec<Violation> {
+    // The other checkers expect a call for each intent.
+    if let Err(description) = crate::groups::check_own_keys(history) {
+        return vec![Violation { guarantee: Guarantee::OwnKeys, description }];
+    }
     let find_violation = |&(guarantee, checker): &(Guarantee, Checker)| {
         history.intents.iter().find_map(|(&key, intent)| {
             Some(Violation { guarantee, description: format!("key={key}: {}", checker(history, key, intent).err()?) })

@@ -5,10 +5,17 @@ use quorate_node::RecordIdentity;
 use quorate_rules::{EpochRecord, Incarnation, Incarnations};
 use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT, RecordEntry, Signature, Slot};
 
+use crate::Settings;
 use crate::environment::{Environment, Event};
 use crate::ledger::Reception;
 
 pub const RECORD_IDENTITY: RecordIdentity = RecordIdentity { cluster_id: [7; 16], payer: [0xee; 32] };
+
+impl Settings {
+    pub(crate) fn get_record_identity(&self) -> RecordIdentity {
+        RecordIdentity { cluster_id: self.group.ownership.group.to_key(RECORD_IDENTITY.cluster_id), ..RECORD_IDENTITY }
+    }
+}
 
 fn create_entry(payer: [u8; 32], memo: &[u8]) -> RecordEntry {
     RecordEntry { group: 0, fee_payer: payer.into(), signature: Signature([0; 64]), memo: Bytes::copy_from_slice(memo) }
@@ -42,7 +49,7 @@ impl Environment {
     pub fn deliver_record(&mut self, bytes: Vec<u8>) {
         let (pin_bytes, memo) = bytes.split_first_chunk().expect("a record starts with its pin");
         let entry = create_entry(RECORD_IDENTITY.payer, memo);
-        let record = RECORD_IDENTITY.decode_entry(&entry);
+        let record = self.settings.get_record_identity().decode_entry(&entry);
         let reception = self.history.ledger.receive_record(self.now_us, Slot::from_le_bytes(*pin_bytes), entry);
         self.print_trace("ledger", format_args!("{record:?}: {reception:?}"));
         if let Reception::Deferred(delay_us) = reception {

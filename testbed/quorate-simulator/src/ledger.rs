@@ -43,6 +43,18 @@ pub struct LandedTransaction {
     pub execution: Execution,
 }
 
+impl LandedTransaction {
+    pub(crate) fn to_block_entry(self) -> BlockEntry {
+        let Self { transaction, execution, .. } = self;
+        BlockEntry {
+            key: transaction.key,
+            signature: transaction.to_signature(),
+            fee_payer: transaction.get_fee_payer(),
+            execution,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct LandedRecord {
     pub record: RecordEntry,
@@ -237,11 +249,6 @@ impl Ledger {
         let landings = if reads_fork { &self.abandoned } else { &self.landings };
         let start = landings.partition_point(|landing| landing.slot < slot);
         let block = landings[start..].iter().take_while(move |landing| landing.slot == slot);
-        block.map(|landing| BlockEntry {
-            key: landing.transaction.key,
-            signature: landing.transaction.to_signature(),
-            fee_payer: landing.transaction.get_fee_payer(),
-            execution: landing.execution,
-        })
+        block.map(|landing| landing.to_block_entry())
     }
 }

@@ -115,6 +115,7 @@ impl Process {
                 }
                 let note_unwatched = |entry: &BlockEntry| {
                     if FEE_PAYERS.contains(&entry.fee_payer)
+                        && node.get_cluster().ownership.owns_key(entry.key)
                         && !node.get_fee_payers().watched.contains(&entry.fee_payer)
                     {
                         node.get_driver().push_output(Output::Unwatched(entry.key));

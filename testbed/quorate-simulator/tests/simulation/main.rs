@@ -22,6 +22,7 @@ mod emergency_stop;
 mod epochs;
 mod fee_payer_changes;
 mod fixture;
+mod groups;
 mod history_gap;
 mod impossibilities;
 mod known_issues;
