@@ -830,8 +830,11 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [cluster_id, version, cluster_version, groups, partition_map, signed]
+      required: [cluster_id, version, cluster_version, groups, partition_map, signed, responder]
       properties:
+        responder:
+          description: The `machine_name` of the executor that replies. The signature does not cover it.
+          type: string
         cluster_id: { type: string }
         version: { type: integer, minimum: 1 }
         cluster_version: { type: integer, minimum: 0 }

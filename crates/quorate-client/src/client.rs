@@ -1,30 +1,34 @@
 //! A bot's connection to a cluster.
 
 use std::cell::Cell;
+use std::convert::identity;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
+use quorate_api::config::public_document::PublicDocument;
 use quorate_api::limits::{DEFAULT_WINDOW_MS, MAX_WAIT_MS, MAX_WINDOW_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, Operation, check_intent_size, parse_intent_id};
-use quorate_types::{Address, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
-use tokio::sync::oneshot;
+use quorate_types::{Address, ExecutorSet, Slot};
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::clocks::{MAX_BACKUP_LEAD_MS, compute_remaining_window_us};
-use crate::datagrams::DatagramSockets;
-use crate::driver::{Completion, Driver};
-use crate::executor_client::{ExecutorClient, request_temporary_signer};
-use crate::options::ClientOptions;
+use crate::discovery::Discovery;
+use crate::driver::Completion;
+use crate::executor_client::request_temporary_signer;
+use crate::groups::{DocumentFollower, Routes};
+use crate::options::{ClientOptions, MAX_TIMEOUT};
 use crate::results::{ClientError, FinalAnswer, Statistics};
-use crate::router::NewCall;
+use crate::router::{NewCall, Router};
+use crate::subscription::ClusterSubscription;
 
 /// Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest.
 const CONNECT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// A read fails if its reply takes this much longer than its wait.
 const READ_MARGIN: Duration = Duration::from_secs(2);
-/// A longer timeout, such as `Duration::MAX`, would overflow an `Instant`.
-const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
 /// The longest encoding of `triggered_at_ms`.
 const MAX_TIME_FIELD_BYTES: usize = 11;
 
@@ -54,65 +58,85 @@ pub struct Fired {
 /// One stream to each executor. Clones share the streams, which end with the last clone and the last open future.
 #[derive(Clone)]
 pub struct Client {
-    driver: Arc<Driver>,
+    routes: Arc<ArcSwap<Routes>>,
+    executor_names: Arc<[String]>,
     timeout: Duration,
-    _tasks: Arc<JoinSet<()>>,
+    tasks: Arc<JoinSet<()>>,
 }
 
 impl Client {
-    /// Starts the client's tasks on the current runtime, and waits until an executor is ready.
+    /// Learns the executors from the seeds, starts the client's tasks on the current runtime, and waits until an executor
+    /// is ready.
     pub async fn connect(options: ClientOptions) -> Result<Self, ClientError> {
-        let endpoint_count = options.endpoints.len();
-        if !(1..=MAX_EXECUTOR_COUNT).contains(&endpoint_count) {
-            let expected = format_args!("1 to {MAX_EXECUTOR_COUNT}");
-            return Err(ApiError::from_field("number of endpoints", endpoint_count, expected).into());
-        }
-        let driver = Arc::new(Driver::new(&options));
-        let mut changes = driver.connections_changed.subscribe();
+        let (mut discovery, deadline) = (Discovery::new(&options)?, options.compute_deadline());
+        discovery.wait_for_document(deadline).await?;
+        let (routes, (connections_changed, mut changes)) = (Arc::new(ArcSwap::default()), watch::channel(()));
         let mut tasks = JoinSet::new();
-        tasks.spawn(driver.clone().run_timer());
-        tasks.spawn(driver.clone().send_datagrams(DatagramSockets::new(options.datagram_sender.clone())));
-        for (index, executor) in ExecutorClient::list_from_options(&options)?.into_iter().enumerate() {
-            tasks.spawn(driver.clone().run_endpoint(index, executor));
-        }
-        let timeout = options.timeout.min(MAX_TIMEOUT);
-        let grace_ends_at = Instant::now() + CONNECT_GRACE_PERIOD.min(timeout);
-        let deadline = Instant::now() + timeout;
+        tasks.spawn(DocumentFollower::start(discovery, Arc::clone(&routes), connections_changed).run_continuously());
+        let grace_ends_at = deadline.min(Instant::now() + CONNECT_GRACE_PERIOD);
         loop {
-            let now = Instant::now();
-            let (is_ready, is_settled, is_rejected, error) = driver.update_router(|router, _| {
-                let error = router.explain_unavailability(ExecutorSet::from_count(endpoint_count));
-                let is_settled = router.has_tried_all_endpoints() || now >= grace_ends_at;
-                (router.has_ready_endpoint(), is_settled, router.has_permanent_error(), error)
-            });
-            if is_ready && is_settled {
-                return Ok(Self { driver, timeout, _tasks: Arc::new(tasks) });
+            let (now, groups) = (Instant::now(), routes.load().groups.clone());
+            let get_states = |test: fn(&Router<Completion>) -> bool| {
+                groups.iter().map(move |group| group.driver.update_router(|router, _| test(router)))
+            };
+            let is_settled = now >= grace_ends_at || get_states(Router::has_tried_all_endpoints).all(identity);
+            if is_settled && get_states(Router::has_ready_endpoint).any(identity) {
+                let names = groups[0].driver.executor_names.get().expect("the document or a stream has them");
+                let (executor_names, timeout) = (names.as_slice().into(), options.timeout.min(MAX_TIMEOUT));
+                return Ok(Self { routes, executor_names, timeout, tasks: Arc::new(tasks) });
             }
-            if now >= deadline || is_rejected {
-                return Err(error.into());
+            if now >= deadline || get_states(Router::has_permanent_error).all(identity) {
+                let endpoints = ExecutorSet::from_count(groups[0].executors.len());
+                return Err(groups[0]
+                    .driver
+                    .update_router(|router, _| router.explain_unavailability(endpoints))
+                    .into());
             }
             let wake_at = if now < grace_ends_at { grace_ends_at } else { deadline };
-            _ = tokio::time::timeout_at(wake_at.into(), changes.changed()).await;
+            _ = tokio::time::timeout_at(wake_at, changes.changed()).await;
         }
     }
 
     /// Returns the default pin: the newest slot that the fastest quorum holds.
     pub fn get_pin_slot(&self) -> Slot {
-        self.driver.get_pin_slot()
+        self.routes.load().get_pin_slot()
     }
 
-    /// Returns the executors' names in the order of the indexes in an answer's `voters`.
+    /// Returns the highest version of the cluster document that the client has verified.
+    pub fn get_document(&self) -> Option<Arc<PublicDocument>> {
+        self.routes.load().document.clone()
+    }
+
+    /// Returns the first group's executors in the order of the indexes in an answer's `voters`.
     pub fn get_executor_names(&self) -> &[String] {
-        self.driver.executor_names.get().expect("connect has waited for a stream")
+        &self.executor_names
+    }
+
+    /// As [`Self::get_executor_names`], for the group that owns `intent_id`.
+    pub fn list_owner_names(&self, intent_id: &str) -> Vec<String> {
+        self.routes.load().find_driver(intent_id).executor_names.get().cloned().unwrap_or_default()
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        self.driver.update_router(|router, _| router.statistics)
+        self.routes.load().drivers.iter().map(|driver| driver.update_router(|router, _| router.statistics)).sum()
     }
 
-    /// Returns the indexes of the connected endpoints that datagrams do not reach. Their backups go on the stream.
+    /// Returns the indexes of the connected endpoints that datagrams do not reach. Their backups go on the stream. The
+    /// indexes of a group follow those of the earlier groups.
     pub fn list_blocked_endpoints(&self) -> Vec<usize> {
-        self.driver.update_router(|router, _| router.list_blocked_endpoints())
+        let (mut indexes, mut first_index) = (Vec::new(), 0);
+        for group in &self.routes.load().groups {
+            let blocked = group.driver.update_router(|router, _| router.list_blocked_endpoints());
+            indexes.extend(blocked.into_iter().map(|index| first_index + index));
+            first_index += group.executors.len();
+        }
+        indexes
+    }
+
+    /// Follows the outcomes of the whole cluster, whichever executors are up. `cursor` is `"earliest"`, `"latest"`, or the
+    /// `next_cursor` of a page of such a subscription. With `token`, only the outcomes of that API token pass.
+    pub fn subscribe_outcomes(&self, cursor: &str, token: Option<&str>) -> Result<ClusterSubscription, ApiError> {
+        ClusterSubscription::new(Arc::clone(&self.routes), Arc::clone(&self.tasks), cursor, token)
     }
 
     /// Sends `intent` at once, and returns a future of its final answer. Dropping the future does not cancel it.
@@ -144,7 +168,8 @@ impl Client {
     /// Returns the address of the key that executors derive for `intent_id`. The intent may name it as a signer.
     pub async fn get_temporary_signer(&self, intent_id: &str) -> Result<Address, ApiError> {
         let mut result = Err(ErrorCode::Unreachable.with_message("no ready executor has answered"));
-        for connection in self.driver.list_connections() {
+        let connections = self.routes.load().find_driver(intent_id).list_connections();
+        for connection in connections {
             let reply = tokio::time::timeout(READ_MARGIN, request_temporary_signer(connection, intent_id)).await;
             result = reply.unwrap_or(result);
             if !result.as_ref().is_err_and(ApiError::is_transient) {
@@ -183,12 +208,14 @@ impl Client {
     ) -> Result<Fired, ApiError> {
         let bound_slot = parse_intent_id(&intent.intent_id)?;
         let named_slot = intent.pinned_slot.or(bound_slot);
-        let pinned_slot = named_slot.unwrap_or_else(|| self.get_pin_slot());
+        let routes = self.routes.load();
+        let driver = routes.find_driver(&intent.intent_id);
+        let pinned_slot = named_slot.unwrap_or_else(|| routes.get_pin_slot());
         let mut bytes = ENCODING_BUFFER.take();
         bytes.clear();
         intent.encode_with_time(None, &mut bytes);
         check_intent_size(bytes.len() + MAX_TIME_FIELD_BYTES)?;
-        let result = self.driver.update_router_with_clock(|router, wall_clock, now_us| {
+        let result = driver.update_router_with_clock(|router, wall_clock, now_us| {
             let unix_time_us = now_us.saturating_add_signed(wall_clock.find_offset_us(intent.triggered_at_ms));
             let local_time_ms = intent.triggered_at_ms.unwrap_or(unix_time_us / 1_000);
             let age_us = unix_time_us.saturating_sub(local_time_ms.saturating_mul(1_000));
@@ -202,7 +229,7 @@ impl Client {
                 allows_backups: local_time_ms <= unix_time_us / 1_000 + MAX_BACKUP_LEAD_MS
                     && intent.window_ms <= MAX_WINDOW_MS,
                 endpoint_index: options.first_endpoint,
-                context: self.driver.observer.is_some().then_some(options.context),
+                context: driver.observer.is_some().then_some(options.context),
                 completion,
                 ..NewCall::new(
                     Operation::Submit(Bytes::copy_from_slice(&bytes)),
@@ -226,7 +253,7 @@ impl Client {
     fn start_id_call(&self, intent_id: &str, call: NewCall<Completion>) -> Result<Receiver, ApiError> {
         parse_intent_id(intent_id)?;
         let (completion, receiver) = oneshot::channel();
-        self.driver.update_router(|router, now_us| {
+        self.routes.load().find_driver(intent_id).update_router(|router, now_us| {
             let deadline_us = now_us + u64::from(DEFAULT_WINDOW_MS) * 1_000;
             router.start_call(NewCall { deadline_us, completion: Some(completion), ..call }, now_us)
         })?;

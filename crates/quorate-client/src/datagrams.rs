@@ -26,20 +26,22 @@ impl DatagramSession {
 
 pub(crate) struct DatagramSockets {
     custom_sender: Option<DatagramSender>,
+    /// The index by which `custom_sender` knows the group's first endpoint.
+    first_index: usize,
     /// For IPv4 and IPv6, each opened on its first use.
     sockets: [OnceLock<Option<UdpSocket>>; 2],
     buffer: Vec<u8>,
 }
 
 impl DatagramSockets {
-    pub fn new(custom_sender: Option<DatagramSender>) -> Self {
-        Self { custom_sender, sockets: Default::default(), buffer: Vec::new() }
+    pub fn new(custom_sender: Option<DatagramSender>, first_index: usize) -> Self {
+        Self { custom_sender, first_index, sockets: Default::default(), buffer: Vec::new() }
     }
 
     /// Never blocks. A datagram that cannot be sent is lost like any other, and the probes show a lasting failure.
     pub fn send_batch(&mut self, endpoint_index: usize, session: &DatagramSession, sequence: u64, batch: &CallBatch) {
         session.key.seal_batch(DatagramHeader { session_id: session.session_id, sequence }, batch, &mut self.buffer);
-        if self.custom_sender.as_ref().is_some_and(|send| send(endpoint_index, &self.buffer)) {
+        if self.custom_sender.as_ref().is_some_and(|send| send(self.first_index + endpoint_index, &self.buffer)) {
             return;
         }
         if let Some(address) = session.address

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::Stream;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use quorate_api::proto::CallBatch;
+use quorate_api::proto::{CallBatch, ServerState};
 use quorate_api::{ApiError, ErrorCode};
 use quorate_types::{ExecutorSet, Slot};
 use tokio::sync::{Notify, oneshot, watch};
@@ -28,6 +28,12 @@ use crate::router::{Event, Router, RouterSettings};
 pub(crate) type Completion = oneshot::Sender<Result<FinalAnswer, ClientError>>;
 
 const MAX_SLEEP_US: u64 = 3_600_000_000;
+
+/// What may call for another read of the cluster document.
+pub(crate) enum StreamEvent {
+    Opened,
+    State { document_version: u64 },
+}
 
 #[derive(Default)]
 struct Sender {
@@ -69,15 +75,15 @@ pub(crate) struct Driver {
     pin_slot: AtomicU64,
     pub observer: Option<Arc<dyn Observer>>,
     /// Signals that a stream has opened, ended or reported a new state.
-    pub connections_changed: watch::Sender<()>,
+    connections_changed: watch::Sender<()>,
     pub executor_names: std::sync::OnceLock<Vec<String>>,
 }
 
 impl Driver {
-    pub fn new(options: &ClientOptions) -> Self {
+    pub fn new(options: &ClientOptions, endpoint_count: usize, connections_changed: watch::Sender<()>) -> Self {
         let settings = RouterSettings {
-            regions: options.endpoints.iter().map(|endpoint| endpoint.region.clone()).collect(),
-            home_region: options.region.clone(),
+            regions: vec![String::new(); endpoint_count],
+            home_region: None,
             max_in_flight_count: options.max_in_flight_count,
             seed: rand::random(),
         };
@@ -89,12 +95,12 @@ impl Driver {
                 timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
                 timer_at_us: 0,
             }),
-            senders: options.endpoints.iter().map(|_| Sender::default()).collect(),
+            senders: (0..endpoint_count).map(|_| Sender::default()).collect(),
             backup_transport: options.backup_transport,
             datagrams_queued: Notify::new(),
             pin_slot: AtomicU64::new(0),
             observer: options.observer.clone(),
-            connections_changed: watch::Sender::new(()),
+            connections_changed,
             executor_names: std::sync::OnceLock::new(),
         }
     }
@@ -193,28 +199,24 @@ impl Driver {
         }
     }
 
-    /// Keeps one stream to an endpoint open.
-    pub async fn run_endpoint(self: Arc<Self>, index: usize, executor: ExecutorClient) {
-        let mut backoff = ReconnectBackoff::default();
-        loop {
-            let Err(mut error) = self.run_stream(index, &executor, &mut backoff).await;
-            // The path stalled within a message, which a new connection cures.
-            if error.has_code(ErrorCode::RequestTimeout) {
-                error = ErrorCode::Unreachable.with_message(error.message);
-            }
-            let delay = backoff.get_next_delay(&error);
-            self.state.lock().pacer.set_interval(index, 0);
-            self.update_router(|router, now_us| router.handle_disconnected(index, error, now_us));
-            self.connections_changed.send_replace(());
-            tokio::time::sleep(delay).await;
+    /// Reports that an endpoint has no stream. Returns the error that its calls get.
+    pub fn handle_stream_end(&self, index: usize, mut error: ApiError) -> ApiError {
+        // The path stalled within a message, which a new connection cures.
+        if error.has_code(ErrorCode::RequestTimeout) {
+            error = ErrorCode::Unreachable.with_message(error.message);
         }
+        self.state.lock().pacer.set_interval(index, 0);
+        self.update_router(|router, now_us| router.handle_disconnected(index, error.clone(), now_us));
+        self.connections_changed.send_replace(());
+        error
     }
 
-    async fn run_stream(
+    pub async fn run_stream(
         self: &Arc<Self>,
         index: usize,
         executor: &ExecutorClient,
         backoff: &mut ReconnectBackoff,
+        handle_event: impl Fn(StreamEvent),
     ) -> Result<std::convert::Infallible, ApiError> {
         let addresses = executor.resolve_addresses().await;
         // Datagrams go to the host's first IPv4 address, or else to its first.
@@ -238,8 +240,12 @@ impl Driver {
         });
         *backoff = ReconnectBackoff::default();
         self.connections_changed.send_replace(());
+        let handle_state = |ServerState { document_version, .. }| handle_event(StreamEvent::State { document_version });
+        handle_event(StreamEvent::Opened);
+        first_batch.state.map(handle_state);
         loop {
             let batch = replies.message().await?.ok_or_else(report_end)?;
+            batch.state.map(handle_state);
             let has_state = batch.state.is_some() && self.connections_changed.receiver_count() > 0;
             self.state.lock().pacer.set_interval(index, batch.batching_interval_us);
             self.update_router(|router, now_us| router.handle_replies(index, batch, now_us));

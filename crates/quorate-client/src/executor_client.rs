@@ -1,8 +1,13 @@
 //! Calls to one executor: status, explanations, the emergency stop and the outcome stream.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use http::StatusCode;
+use http::response::Parts;
+use http_body_util::{BodyExt, Limited};
 use hyper_util::client::legacy::connect::HttpConnector;
 use quorate_api::config::Endpoint;
 use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_OUTCOME_PAGE_LENGTH};
@@ -16,14 +21,19 @@ use quorate_types::{Address, Backoff};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig};
+use tonic::transport::{Channel, ClientTlsConfig};
 use tonic::{Request, Status, Streaming};
+use tower::ServiceExt;
 
+use crate::certificates::MachineVerifier;
+use crate::directory::Target;
 use crate::options::{ClientOptions, Connector};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is silent for this long gets an HTTP/2 ping, and ends if that has no reply for as long again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2_500);
+/// The body of `GET /v1/cluster` has the public part twice.
+const MAX_PUBLIC_DOCUMENT_BYTES: usize = 2 << 20;
 const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 /// After an error that only an operator can correct, such as a revoked token.
 const PERMANENT_ERROR_DELAY: Duration = Duration::from_secs(5);
@@ -43,21 +53,36 @@ impl Interceptor for BearerToken {
 /// One executor. Each call opens a connection, so this type suits operators' tools, not a bot's triggers.
 #[derive(Clone)]
 pub struct ExecutorClient {
-    name: String,
+    target: Target,
     transport: tonic::transport::Endpoint,
+    /// `None` without TLS.
+    verifier: Option<Arc<MachineVerifier>>,
     connector: Option<Connector>,
     /// The result of [`Self::resolve_host`].
     addresses: Option<Vec<SocketAddr>>,
     token: BearerToken,
 }
 
+/// Two clients are equal if they reach the same machine at the same URL.
+impl PartialEq for ExecutorClient {
+    fn eq(&self, other: &Self) -> bool {
+        self.target == other.target
+    }
+}
+
 impl ExecutorClient {
-    /// Returns one client for each of `options.endpoints`, without connecting.
+    /// Returns one client for each of `options.endpoints`, without connecting. [`crate::ExecutorGroup::discover`] returns
+    /// the present machines instead.
     pub fn list_from_options(options: &ClientOptions) -> Result<Vec<Self>, ApiError> {
         options.endpoints.iter().map(|endpoint| Self::new(endpoint, options)).collect()
     }
 
-    pub fn new(Endpoint { name, url, .. }: &Endpoint, options: &ClientOptions) -> Result<Self, ApiError> {
+    pub fn new(endpoint: &Endpoint, options: &ClientOptions) -> Result<Self, ApiError> {
+        Self::from_target(&Target { endpoint: endpoint.clone(), machine_name: None }, options)
+    }
+
+    pub(crate) fn from_target(target: &Target, options: &ClientOptions) -> Result<Self, ApiError> {
+        let Endpoint { name, url, .. } = &target.endpoint;
         let report_url = |expected| ErrorCode::InvalidField.with_message(format!("url of {name}: expected {expected}"));
         let mut transport = Channel::from_shared(url.clone())
             .map_err(|_| report_url("a URL"))?
@@ -69,22 +94,27 @@ impl ExecutorClient {
             .keep_alive_while_idle(true);
         let host = transport.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
         let is_loopback = host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
-        match (transport.uri().scheme_str(), &options.ca_pem) {
-            (Some("http"), _) if is_loopback => {}
+        let verifier = match (transport.uri().scheme_str(), &options.ca_pem) {
+            (Some("http"), _) if is_loopback => None,
             (Some("https"), Some(ca_pem)) => {
-                let tls_config = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca_pem)).domain_name(host);
-                transport = transport.tls_config(tls_config).map_err(|error| {
-                    ErrorCode::InvalidField.with_message(format_args!("ca_pem or the host of {name}: {error:?}"))
+                let verifier = MachineVerifier::new(ca_pem, target.machine_name.clone()).map(Arc::new);
+                let verifier =
+                    verifier.ok_or_else(|| ErrorCode::InvalidField.with_message("ca_pem has no certificate"))?;
+                let tls_config = ClientTlsConfig::new().domain_name(host);
+                transport = transport.tls_config_with_verifier(tls_config, verifier.clone()).map_err(|error| {
+                    ErrorCode::InvalidField.with_message(format_args!("the host of {name}: {error:?}"))
                 })?;
+                Some(verifier)
             }
             _ => return Err(report_url("https with ca_pem, or http on a loopback address")),
-        }
+        };
         let mut value: AsciiMetadataValue =
             format!("Bearer {}", options.token.expose_secret()).parse().expect("a token is printable ASCII");
         value.set_sensitive(true);
         Ok(Self {
-            name: name.clone(),
+            target: target.clone(),
             transport,
+            verifier,
             connector: options.connector.clone(),
             addresses: None,
             token: BearerToken(value),
@@ -92,7 +122,7 @@ impl ExecutorClient {
     }
 
     pub fn get_name(&self) -> &str {
-        &self.name
+        &self.target.endpoint.name
     }
 
     /// Looks the host up, and returns a client whose calls use those addresses and wait for no name server.
@@ -117,7 +147,7 @@ impl ExecutorClient {
     /// A custom connector needs no `addresses`.
     async fn open_channel(&self, addresses: Result<Vec<SocketAddr>, ApiError>) -> Result<Channel, ApiError> {
         let convert_error = |error: tonic::transport::Error| Status::from_error(error.into()).into();
-        let Some(stream) = self.connector.as_ref().and_then(|connector| connector(&self.name)) else {
+        let Some(stream) = self.connector.as_ref().and_then(|connector| connector(self.get_name())) else {
             let addresses = addresses?;
             let resolver =
                 tower::service_fn(move |_| std::future::ready(std::io::Result::Ok(addresses.clone().into_iter())));
@@ -143,13 +173,30 @@ impl ExecutorClient {
         &self,
         addresses: Result<Vec<SocketAddr>, ApiError>,
     ) -> Result<GrpcClient, ApiError> {
-        let channel = match tokio::time::timeout(CONNECT_TIMEOUT, self.open_channel(addresses)).await {
-            Ok(result) => result?,
-            Err(_) => return Err(ErrorCode::Unreachable.with_message(format!("no connection in {CONNECT_TIMEOUT:?}"))),
-        };
+        let channel = limit_duration(self.open_channel(addresses)).await?;
         // A batch of replies is as large as the client's own calls make it.
         Ok(executor_client::ExecutorClient::with_interceptor(channel, self.token.clone())
             .max_decoding_message_size(usize::MAX))
+    }
+
+    /// Returns the body of the reply to `GET /v1/cluster`. The request has no token.
+    pub(crate) async fn fetch_public_document(&self) -> Result<Bytes, ApiError> {
+        let channel = limit_duration(self.open_channel(self.resolve_addresses().await)).await?;
+        let request = http::Request::get("/v1/cluster").body(Default::default()).expect("the path is valid");
+        let read_body = async {
+            let (Parts { status, .. }, body) = channel.oneshot(request).await?.into_parts();
+            if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+                return Err(format!("GET /v1/cluster has the status {status}").into());
+            }
+            Ok(Limited::new(body, MAX_PUBLIC_DOCUMENT_BYTES).collect().await?.to_bytes())
+        };
+        let report_error = |error: tower::BoxError| ErrorCode::Unreachable.with_message(error);
+        limit_duration(async { read_body.await.map_err(report_error) }).await
+    }
+
+    /// Returns whether the certificate of the first connection, if that had TLS, can be one of `machine_name`.
+    pub(crate) fn can_be_machine(&self, machine_name: &str) -> bool {
+        self.verifier.as_ref().is_none_or(|verifier| verifier.has_verified_machine(machine_name))
     }
 
     pub async fn get_status(&self) -> Result<ExecutorStatus, ApiError> {
@@ -227,6 +274,11 @@ impl ExecutorClient {
     }
 }
 
+async fn limit_duration<T>(step: impl Future<Output = Result<T, ApiError>>) -> Result<T, ApiError> {
+    let report_timeout = |_| ErrorCode::Unreachable.with_message(format!("no connection in {CONNECT_TIMEOUT:?}"));
+    tokio::time::timeout(CONNECT_TIMEOUT, step).await.map_err(report_timeout)?
+}
+
 pub(crate) async fn request_temporary_signer(mut client: GrpcClient, intent_id: &str) -> Result<Address, ApiError> {
     let request = GetTemporarySignerRequest { intent_id: intent_id.to_owned() };
     let address = client.get_temporary_signer(request).await?.into_inner().address;
@@ -279,7 +331,7 @@ impl OutcomeSubscription {
         }
     }
 
-    async fn try_read_page(&mut self) -> Result<OutcomePage, ApiError> {
+    pub(crate) async fn try_read_page(&mut self) -> Result<OutcomePage, ApiError> {
         let pages = match &mut self.pages {
             Some(pages) => pages,
             None => {

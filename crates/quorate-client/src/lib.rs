@@ -15,19 +15,27 @@
 //! ```
 
 mod batching;
+mod certificates;
 mod client;
 mod clocks;
 mod datagrams;
+mod directory;
+mod discovery;
 mod driver;
 mod executor_client;
+mod groups;
 mod options;
 mod results;
 pub mod router;
+mod subscription;
 
 pub use client::{Client, FireOptions, Fired};
+pub use discovery::ExecutorGroup;
 pub use executor_client::{ExecutorClient, OutcomeSubscription};
 pub use options::{BackupTransport, ClientOptions, Connection, Connector, DatagramSender};
+pub use quorate_api::config::public_document::{PublicDocument, PublicGroup, PublicMember};
 pub use quorate_api::config::{Endpoint, Token};
 pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, parse_instruction_json, proto};
 pub use quorate_types::{AccountMeta, Action, Address, Instruction, Priority, TargetWeight, TransactionOptions};
 pub use results::{ClientError, FinalAnswer, Observer, Statistics};
+pub use subscription::{ClusterPage, ClusterSubscription};

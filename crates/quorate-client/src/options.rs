@@ -8,8 +8,12 @@ use quorate_api::config::{ClientConfig, ConfigError, Endpoint, Token};
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
 
 use crate::results::Observer;
+
+/// A longer timeout, such as `Duration::MAX`, would overflow an `Instant`.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// A byte stream to an executor. The client adds TLS and HTTP/2.
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -22,7 +26,7 @@ pub type Connector =
     Arc<dyn Fn(&str) -> Option<BoxFuture<'static, std::io::Result<Box<dyn Connection>>>> + Send + Sync>;
 
 /// Sends a datagram to the endpoint with the given index, and must not block. If it returns `false`, the client sends
-/// the datagram to the host and port of the endpoint's URL.
+/// the datagram to the host and port of the endpoint's URL. The indexes of a group follow those of the earlier groups.
 pub type DatagramSender = Arc<dyn Fn(usize, &[u8]) -> bool + Send + Sync>;
 
 /// How the backups of intents travel.
@@ -38,10 +42,12 @@ pub enum BackupTransport {
 
 #[derive(Clone)]
 pub struct ClientOptions {
-    /// One to seven executors. Indexes in results refer to this list.
+    /// The seeds: one to seven executors, from which the client learns the others. With one group, an endpoint index
+    /// refers to this list, followed by the other executors. With several, it refers to the executors of the id's group.
     pub endpoints: Vec<Endpoint>,
     pub token: Token,
-    /// The authority that signed the executors' certificates. Required for `https` endpoints.
+    /// The authority that signs the executors' certificates and the cluster document. Required for `https` endpoints.
+    /// Without the cluster's own authority, the client uses only `endpoints`.
     pub ca_pem: Option<String>,
     /// The region in which the bot runs. Its executors are preferred unless another is clearly faster.
     pub region: Option<String>,
@@ -69,6 +75,11 @@ impl ClientOptions {
             connector: None,
             datagram_sender: None,
         }
+    }
+
+    /// Returns the end of a `timeout` that begins now.
+    pub(crate) fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.timeout.min(MAX_TIMEOUT)
     }
 
     /// Reads a `client.toml` of `quorate init`, and the token and certificate files that it names.

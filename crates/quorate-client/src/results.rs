@@ -8,7 +8,7 @@ use quorate_api::{ApiError, IntentStatus};
 pub struct FinalAnswer {
     /// Only a read can end with [`IntentStatus::Pending`].
     pub status: IntentStatus,
-    /// The index in `ClientOptions::endpoints` of the executor that answered.
+    /// The executor that answered; see `ClientOptions::endpoints`.
     pub endpoint_index: usize,
 }
 
@@ -57,4 +57,17 @@ pub struct Statistics {
     pub resend_count: u64,
     /// Streams that ended after they had opened.
     pub disconnect_count: u64,
+}
+
+impl std::iter::Sum for Statistics {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |total, part| Self {
+            call_count: total.call_count + part.call_count,
+            datagram_backup_count: total.datagram_backup_count + part.datagram_backup_count,
+            stream_backup_count: total.stream_backup_count + part.stream_backup_count,
+            hedge_count: total.hedge_count + part.hedge_count,
+            resend_count: total.resend_count + part.resend_count,
+            disconnect_count: total.disconnect_count + part.disconnect_count,
+        })
+    }
 }

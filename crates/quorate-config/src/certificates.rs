@@ -46,7 +46,7 @@ pub struct TlsIdentity {
 
 impl TlsIdentity {
     /// A name in every executor's certificate. Peers tell executors apart by certificate hash.
-    pub const PEER_SERVER_NAME: &str = "executor.quorate.invalid";
+    pub const PEER_SERVER_NAME: &str = quorate_api::config::public_document::EXECUTOR_SERVER_NAME;
 
     /// Reads two PEM files. Refuses a key file that other users can access, or that belongs to another certificate.
     pub fn load(certificate_path: &Path, key_path: &Path) -> Result<Self, ConfigError> {

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
+use crate::PublicMember;
 use crate::certificates::replace_authorities;
 use crate::client_config::{ClientConfig, Endpoint};
-use crate::document::{ClusterDocument, PublicMember};
+use crate::document::ClusterDocument;
 use crate::error::ConfigError;
 use crate::files::{FORMAT_VERSION, get_directory, read_text, write_text, write_toml};
 use crate::layout::{CA_FILE, ClusterLayout};

@@ -1,5 +1,6 @@
 //! The cluster document: everything that all executors share, and that `quorate apply` changes without a restart.
 
+use quorate_api::config::public_document::{PublicDocument, PublicGroup, PublicMember};
 use quorate_rules::DocumentId;
 use quorate_transaction::{Limits, WatchRule};
 use quorate_types::{GroupId, MAX_GROUP_COUNT, PartitionMap, Slot};
@@ -82,32 +83,12 @@ pub struct Member {
     pub apply_token_sha256: TokenHash,
 }
 
-/// The part of the document that needs no token.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PublicDocument {
-    pub cluster_id: ClusterId,
-    pub version: u64,
-    pub cluster_version: ClusterVersion,
-    pub groups: Vec<PublicGroup>,
-    pub partition_map: PartitionMap,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PublicGroup {
-    pub name: GroupId,
-    pub executors: Vec<PublicMember>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PublicMember {
-    pub name: String,
-    pub region: String,
-    pub url: String,
-    /// A DNS name that only the certificates of this executor's present machine have.
-    pub machine_name: String,
-}
-
 impl Member {
+    /// Returns a DNS name that only the certificates of this machine have.
+    pub fn get_machine_name(&self) -> String {
+        format_machine_name(self.peer_public_key)
+    }
+
     pub fn get_addresses(&self) -> MemberAddresses {
         let Self { peer_address, catch_up_address, api_url, .. } = self.clone();
         MemberAddresses { peer_address, catch_up_address, api_url }
@@ -208,15 +189,15 @@ impl ClusterDocument {
                 name: member.name.clone(),
                 region: group.get_region_name(index).to_owned(),
                 url: member.api_url.clone(),
-                machine_name: format_machine_name(member.peer_public_key),
+                machine_name: member.get_machine_name(),
             };
             let executors = group.executors.iter().enumerate().map(convert_member).collect();
             PublicGroup { name: group.name, executors }
         };
         PublicDocument {
-            cluster_id: self.cluster_id,
+            cluster_id: self.cluster_id.to_string(),
             version: self.version,
-            cluster_version: self.cluster_version,
+            cluster_version: self.cluster_version.0,
             groups: self.groups.iter().map(convert_group).collect(),
             partition_map: self.partition_map.clone(),
         }

@@ -8,6 +8,7 @@ use quorate_transaction::{SignerSecret, SigningKey, StrategyRegistry, Transactio
 use quorate_types::{ExecutorIndex, Ownership};
 use rustls::pki_types::CertificateDer;
 
+use crate::AuthorityKey;
 use crate::certificates::{CertificateHash, TlsIdentity, load_certificates};
 use crate::document::Member;
 use crate::error::{ConfigError, WithPath, check_unique, check_value};
@@ -17,7 +18,7 @@ use crate::keys::{KeyAlgorithm, Keypair};
 use crate::layout::DOCUMENT_FILE;
 use crate::ledger::LedgerConfig;
 use crate::settings::Settings;
-use crate::signed_document::{AuthorityKey, SignedDocument};
+use crate::signed_document::SignedDocument;
 use crate::topology::Topology;
 
 #[derive(Clone, Debug, PartialEq)]

@@ -39,7 +39,7 @@ pub use client_config::{ClientConfig, Endpoint};
 pub use client_files::replace_client_authority;
 pub use cluster_draft::{ClusterDraft, SignedCluster};
 pub use cluster_id::ClusterId;
-pub use document::{ClusterDocument, Group, Member, MemberAddresses, PublicDocument, PublicGroup, PublicMember};
+pub use document::{ClusterDocument, Group, Member, MemberAddresses};
 pub use error::{ConfigError, WithPath, check_range};
 pub use executor_config::{ExecutorConfig, SigningKeys};
 pub use executor_file::{ExecutorAddresses, ExecutorFile, IdentityFiles, Route, TlsFiles};
@@ -53,11 +53,14 @@ pub use layout::ClusterLayout;
 pub use ledger::{LedgerAddresses, LedgerConfig, SendEndpoint, SolanaConfig};
 pub use machine::Machine;
 pub use previous_secrets::load_previous_secrets;
+pub use quorate_api::config::public_document::{
+    AuthorityKey, PublicDocument, PublicGroup, PublicMember, SignedPublicDocument,
+};
 use quorate_api::config::{client_config, error};
 pub use quorate_types::{GroupId, PartitionMap};
 pub use quorate_wire::ClusterVersion;
 pub use settings::{Redundancy, Settings, TransportSettings};
-pub use signed_document::{AuthorityKey, DocumentError, DocumentReceipt, SignedDocument, SignedPublicDocument};
+pub use signed_document::{DocumentError, DocumentReceipt, SignedDocument};
 pub use signers::KeyEntry;
 pub use summary::ConfigurationSummary;
 pub use tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};

@@ -3,68 +3,27 @@
 use std::ops::Deref;
 use std::path::Path;
 
-use aws_lc_rs::signature::{ECDSA_P384_SHA384_ASN1, UnparsedPublicKey};
+use quorate_api::config::public_document::{
+    AuthorityKey, PUBLIC_CONTEXT, PublicDocument, SignedPayload, SignedPublicDocument,
+};
 use quorate_rules::{DocumentId, DocumentLineage};
 use quorate_wire::{ClusterVersion, MAX_DOCUMENT_BYTES};
-use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::certificates::{CertificateAuthority, load_certificates};
-use crate::document::{ClusterDocument, PublicDocument};
+use crate::certificates::CertificateAuthority;
+use crate::document::{ClusterDocument, Member};
 use crate::error::{ConfigError, WithPath, check_range};
 use crate::files::{read_text, write_text};
 
-/// Each precedes its payload under the signature, so that neither passes for the other or for a certificate.
+/// It precedes the payload under the signature, so that the payload passes for no other signed text.
 const FULL_CONTEXT: &str = "quorate cluster document\n";
-const PUBLIC_CONTEXT: &str = "quorate public cluster document\n";
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SignedPayload {
-    /// JSON.
-    payload: String,
-    /// ECDSA with P-384 and SHA-384, in DER.
-    #[serde(with = "hex")]
-    signature: Vec<u8>,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Envelope {
     public: SignedPayload,
     full: SignedPayload,
-}
-
-/// The body of `GET /v1/cluster`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SignedPublicDocument {
-    #[serde(flatten)]
-    pub content: PublicDocument,
-    signed: SignedPayload,
-}
-
-/// The public key of the cluster's authority.
-#[derive(Clone, Debug)]
-pub struct AuthorityKey(UnparsedPublicKey<Vec<u8>>);
-
-impl AuthorityKey {
-    /// Reads the first certificate of `ca_path`.
-    pub fn load(ca_path: &Path) -> Result<Self, ConfigError> {
-        let certificates = load_certificates(ca_path)?;
-        let certificate =
-            ParsedCertificate::try_from(&certificates[0]).map_err(ConfigError::from_message).with_path(ca_path)?;
-        Ok(Self(UnparsedPublicKey::new(&ECDSA_P384_SHA384_ASN1, certificate.subject_public_key_info().to_vec())))
-    }
-
-    fn verify_payload(&self, context: &str, signed: &SignedPayload) -> Result<(), ConfigError> {
-        let result = self.0.verify([context, &signed.payload].concat().as_bytes(), &signed.signature);
-        result.map_err(|_| {
-            ConfigError::from_message(
-                "the cluster document lacks the signature of this cluster's authority; only `quorate apply` changes it",
-            )
-        })
-    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -173,16 +132,10 @@ impl SignedDocument {
         &self.lineage
     }
 
-    pub fn get_public_part(&self) -> SignedPublicDocument {
-        SignedPublicDocument { content: self.to_public(), signed: self.envelope.public.clone() }
-    }
-}
-
-impl SignedPublicDocument {
-    /// Returns the content that `key` has signed.
-    pub fn verify(&self, key: &AuthorityKey) -> Result<PublicDocument, ConfigError> {
-        key.verify_payload(PUBLIC_CONTEXT, &self.signed)?;
-        parse_json(&self.signed.payload)
+    /// Returns the public part as the machine `responder` serves it.
+    pub fn get_public_part(&self, responder: &Member) -> SignedPublicDocument {
+        let (content, signed) = (self.to_public(), self.envelope.public.clone());
+        SignedPublicDocument { content, signed, responder: responder.get_machine_name() }
     }
 }
 

@@ -91,9 +91,9 @@ fn document_that_is_cut_altered_or_from_another_authority_is_rejected() {
         let path = cluster.layout.get_executor_config_path(&config.name);
         assert_error(ExecutorConfig::load(&path), "cluster-document.json: the cluster document lacks the signature");
     }
-    let public_part = config.document.get_public_part();
+    let public_part = config.document.get_public_part(config.get_own_member());
     assert_eq!(public_part.verify(&key).unwrap(), public_part.content);
-    assert!(other.configs[0].document.get_public_part().verify(&key).is_err());
+    assert!(other.configs[0].document.get_public_part(config.get_own_member()).verify(&key).is_err());
 }
 
 #[test]

@@ -214,7 +214,8 @@ impl Engine for ExecutorEngine {
     }
 
     fn get_public_document(&self) -> SignedPublicDocument {
-        self.node.get_driver().configuration.get_status().config.document.get_public_part()
+        let status = self.node.get_driver().configuration.get_status();
+        status.config.document.get_public_part(self.config.get_own_member())
     }
 
     fn offer_document(&self, bytes: Vec<u8>) -> Option<DocumentReceipt> {

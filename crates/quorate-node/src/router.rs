@@ -448,6 +448,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             has_history_gap: self.node.get_gap_end_slot().is_some(),
             has_quorum,
             is_stopped: self.node.driver.is_stopped(),
+            document_version: self.documents.get_document().lineage.id.version,
             is_slow: cluster.find_quorum_delay_us(view.inactive).is_some()
                 && (!has_quorum
                     || !view.has_cluster_time

@@ -24,6 +24,7 @@ pub struct NodeState {
     pub is_stopped: bool,
     /// This executor hears a quorum, but its own requests or votes are delayed, and not by a general overload.
     pub is_slow: bool,
+    pub document_version: u64,
 }
 
 /// A copy of a request that its client has sent to another executor. If no peer forwards the intent in time, `waiter`

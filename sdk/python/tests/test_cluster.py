@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import json
 import os
 import subprocess
 import sys
@@ -282,7 +283,9 @@ async def test_blocked_port_is_reported_and_the_stream_carries_the_backups(optio
             stack.callback(relay.close)
             url = urlsplit(endpoint.url)._replace(netloc=f"127.0.0.1:{relay.sockets[0].getsockname()[1]}")
             endpoints.append(replace(endpoint, url=url.geturl()))
-        client = await stack.enter_async_context(await Client.connect(replace(options, endpoints=endpoints)))
+        client = await stack.enter_async_context(
+            await Client.connect(replace(options, endpoints=endpoints, ca_pem=None))
+        )
         async with asyncio.timeout(60):
             while sorted(client.list_blocked_endpoints()) != sorted(endpoint.name for endpoint in endpoints):
                 await asyncio.sleep(0.05)
@@ -301,7 +304,9 @@ async def read_intent_keys(pages: AsyncGenerator[OutcomePage, None], last_intent
 
 
 async def wait_until_serving(options: ClientOptions, name: str) -> None:
-    client = await Client.connect(replace(options, endpoints=[options.endpoints[options.find_endpoint_index(name)]]))
+    endpoints = [options.endpoints[options.find_endpoint_index(name)]]
+    # Without the authority, a client uses only its seeds.
+    client = await Client.connect(replace(options, endpoints=endpoints, ca_pem=None))
     await client.close()
 
 
@@ -380,6 +385,45 @@ async def test_intent_with_a_long_window_lands_after_all_executors_restart(clien
     assert isinstance(await answer, Submitted)
 
 
+async def wait_until_read(client: Client, intent: Intent, executor: str) -> None:
+    """Repeats a read at `executor` until it has a stream, and knows the landing."""
+    async with asyncio.timeout(60):
+        while True:
+            with contextlib.suppress(RejectedError):
+                if isinstance(await client.get_intent(intent.intent_id, executor=executor), Submitted):
+                    return
+            await asyncio.sleep(0.1)
+
+
+async def test_one_seed_leads_to_all_executors_and_a_subscription_outlives_its_own(
+    options: ClientOptions, cluster: Cluster
+) -> None:
+    intents, keys = [create_intent(window_ms=30_000) for _ in range(3)], []
+    async with (
+        asyncio.timeout(90),
+        await Client.connect(replace(options, endpoints=options.endpoints[:1])) as client,
+        contextlib.aclosing(client.subscribe_outcomes("latest")) as pages,
+    ):
+        page = await anext(pages)
+        for index, intent in enumerate(intents):
+            assert isinstance(await client.submit(intent), Submitted)
+            while compute_intent_key(intent.intent_id) not in keys:
+                page = await anext(pages)
+                keys += [outcome.intent_key for outcome in page.outcomes]
+            if index == 0:
+                cursor, name = page.next_cursor, json.loads(page.next_cursor)["g0"]["executor"]
+                await run_command(cluster, "fault", "kill", name)
+        assert len(keys) == len(set(keys))
+        remaining_keys = {compute_intent_key(intent.intent_id) for intent in intents[1:]}
+        async with contextlib.aclosing(client.subscribe_outcomes(cursor)) as resumed_pages:
+            while remaining_keys:
+                remaining_keys -= {outcome.intent_key for outcome in (await anext(resumed_pages)).outcomes}
+        with pytest.raises(RejectedError, match="cursor"):
+            await anext(client.subscribe_outcomes('{"g0": 1}'))
+    await run_command(cluster, "heal")
+    await wait_until_serving(options, name)
+
+
 async def test_tls_verifies_the_executor(options: ClientOptions, cluster: Cluster, tmp_path: Path) -> None:
     """`quorate dev` serves plain HTTP, so the test restarts one executor with its own certificate on the API."""
     executor = cluster.description["executors"][1]
@@ -398,7 +442,9 @@ async def test_tls_verifies_the_executor(options: ClientOptions, cluster: Cluste
     with subprocess.Popen([get_binary_path(), "executor", "--config", config]) as process:
         try:
             async with await Client.connect(tls_options) as client:
-                assert isinstance(await client.submit(create_intent()), Submitted)
+                intent = create_intent()
+                assert isinstance(await client.submit(intent), Submitted)
+                await wait_until_read(client, intent, endpoint.name)
             with pytest.raises(RejectedError, match="CERTIFICATE_VERIFY_FAILED"):
                 await ExecutorClient(replace(tls_options, ca_pem=other_ca_pem), endpoint.name).get_status()
         finally:

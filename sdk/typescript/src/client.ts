@@ -5,6 +5,7 @@ import { once } from "node:events";
 import type { Answer, FinalAnswer, Pending } from "./answers.js";
 import { computeRemainingWindowMs, MAX_BACKUP_LEAD_MS, MAX_WINDOW_MS, monotonicClock } from "./clocks.js";
 import { addJsonMethod } from "./decoding.js";
+import { Discovery } from "./discovery.js";
 import { Driver } from "./driver.js";
 import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
 import { Executor } from "./generated/quorate/v1/executor_pb.js";
@@ -13,6 +14,7 @@ import type { Intent } from "./intent.js";
 import { type ClientOptions, findEndpoint, type ResolvedOptions, resolveOptions } from "./options.js";
 import { Call, type Kind } from "./routing/call.js";
 import type { Statistics } from "./routing/dispatcher.js";
+import { type ClusterPage, followOutcomes } from "./subscription.js";
 import { checkKeys, checkUint32, checkUint64 } from "./validation.js";
 
 /** Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest. */
@@ -35,27 +37,41 @@ export interface ReadOptions {
   readonly executor?: string;
 }
 
+export interface SubscribeOptions {
+  /** Only the outcomes of the API token with this name pass. */
+  readonly token?: string;
+  readonly signal?: AbortSignal;
+}
+
 /** One stream to each executor. They keep the process alive until `close`. */
 export class Client {
   readonly #options: ResolvedOptions;
   readonly #driver: Driver;
   #lastTag = 0;
 
-  private constructor(options: ResolvedOptions) {
+  private constructor(options: ResolvedOptions, discovery: Discovery) {
     this.#options = options;
-    this.#driver = new Driver(options);
+    this.#driver = new Driver(options, discovery);
   }
 
-  /** Waits until an executor is ready. Fails with `RejectedError` on a bad token, or after `options.timeoutMs`. */
+  /**
+   * Learns the executors from the seeds, and waits until one is ready. Fails with `RejectedError` on a bad token, or after
+   * `options.timeoutMs`.
+   */
   static async connect(options: ClientOptions): Promise<Client> {
-    const client = new Client(resolveOptions(options));
+    const resolved = resolveOptions(options);
+    const [discovery, deadline] = [new Discovery(resolved), monotonicClock.getTimeMs() + resolved.timeoutMs];
+    let client;
     try {
-      await client.#waitUntilReady();
+      await discovery.waitForDocument(deadline);
+      client = new Client(resolved, discovery);
+      await client.#waitUntilReady(deadline);
+      return client;
     } catch (error) {
-      await client.close();
+      discovery.close();
+      await client?.close();
       throw error;
     }
-    return client;
   }
 
   /** The default pin: the newest slot that the fastest quorum holds. */
@@ -69,7 +85,7 @@ export class Client {
 
   /** Returns the names of the connected executors that datagrams do not reach. Their backups go on the stream. */
   listBlockedEndpoints(): string[] {
-    return this.#driver.router.table.listBlockedIndexes().map((index) => this.#options.endpoints[index]!.name);
+    return this.#driver.router.table.listBlockedIndexes().map((index) => this.#driver.targets[index]!.name);
   }
 
   /** Sends `intent` when the current callback returns. The promise fails with `RejectedError` or `InDoubtError`. */
@@ -124,10 +140,23 @@ export class Client {
   async getIntent(intentId: string, options: ReadOptions = {}): Promise<FinalAnswer | Pending> {
     const { executor } = checkKeys("options", options, ["waitMs", "executor"]);
     const waitMs = Math.min(checkUint32("waitMs", options.waitMs ?? DEFAULT_WAIT_MS), MAX_WAIT_MS);
-    const index =
-      executor === undefined ? undefined : this.#options.endpoints.indexOf(findEndpoint(this.#options, executor));
+    const { targets } = this.#driver;
+    const index = executor === undefined ? undefined : targets.indexOf(findEndpoint(targets, executor));
     const tag = ++this.#lastTag;
     return this.#startIdCall(tag, encodeRead(tag, intentId, waitMs), "read", waitMs + READ_MARGIN_MS, index);
+  }
+
+  /**
+   * Yields the outcomes of the whole cluster, whichever executors are up. A page may be empty. The generator ends when
+   * `signal` aborts or the client closes.
+   *
+   * @param cursor "earliest", "latest", or the `nextCursor` of such a page.
+   */
+  subscribeOutcomes(cursor = "earliest", options: SubscribeOptions = {}): AsyncGenerator<ClusterPage, void> {
+    const { token, signal } = checkKeys("options", options, ["token", "signal"]);
+    const listGroups = () => this.#driver.listGroups();
+    const signals = [this.#driver.closeSignal, ...(signal ? [signal] : [])];
+    return followOutcomes({ options: this.#options, listGroups, token, signal: AbortSignal.any(signals) }, cursor);
   }
 
   /** Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`. */
@@ -146,9 +175,8 @@ export class Client {
     });
   }
 
-  async #waitUntilReady(): Promise<void> {
+  async #waitUntilReady(deadline: number): Promise<void> {
     const { table } = this.#driver.router;
-    const deadline = monotonicClock.getTimeMs() + this.#options.timeoutMs;
     const graceEndsAt = Math.min(monotonicClock.getTimeMs() + CONNECT_GRACE_PERIOD_MS, deadline);
     for (;;) {
       const now = monotonicClock.getTimeMs();

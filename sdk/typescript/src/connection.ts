@@ -1,11 +1,15 @@
 /** Corrections to how grpc-js opens and ends a connection. */
 
+import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { connect, isIP, type Socket } from "node:net";
+import type { PeerCertificate } from "node:tls";
 
 import * as grpc from "@grpc/grpc-js";
 
 export const CONNECT_TIMEOUT_MS = 2_000;
+/** A DNS name in every certificate that the cluster's authority issues. */
+const EXECUTOR_SERVER_NAME = "executor.quorate.invalid";
 
 /**
  * Returns an address of `host` that accepts a connection. grpc-js cannot cancel a pending connect, which then keeps the
@@ -13,20 +17,35 @@ export const CONNECT_TIMEOUT_MS = 2_000;
  */
 export async function findReachableAddress(host: string, port: number, signal?: AbortSignal): Promise<string> {
   const socket = connect({ host, port, autoSelectFamily: true });
-  let timer: NodeJS.Timeout | undefined;
-  const startTimer = () => {
-    if (socket.destroyed) return;
-    timer = setTimeout(() => socket.destroy(new Error(`no connection in ${CONNECT_TIMEOUT_MS} ms`)), CONNECT_TIMEOUT_MS);
-  };
-  if (isIP(host)) startTimer();
-  else socket.once("lookup", startTimer);
+  startTimerAfterLookup(socket, host, CONNECT_TIMEOUT_MS);
   try {
     await once(socket, "connect", { signal });
     return socket.remoteAddress ?? host;
   } finally {
-    clearTimeout(timer);
     socket.on("error", () => undefined).destroy();
   }
+}
+
+/** Destroys `socket` if it is still open `timeoutMs` after the lookup of `host`. */
+export function startTimerAfterLookup(socket: Socket, host: string, timeoutMs: number): void {
+  const startTimer = () => {
+    if (socket.destroyed) return;
+    const timer = setTimeout(() => socket.destroy(new Error(`no connection in ${timeoutMs} ms`)), timeoutMs);
+    socket.once("close", () => clearTimeout(timer));
+  };
+  if (isIP(host)) startTimer();
+  else socket.once("lookup", startTimer);
+}
+
+/**
+ * Returns false if the cluster's authority has issued `certificate` to another machine. One that the operator has supplied
+ * names no machine, and a connection without TLS has none.
+ */
+export function permitsMachine(certificate: PeerCertificate | undefined, machineName: string): boolean {
+  if (!certificate) return true;
+  const parsed = new X509Certificate(certificate.raw);
+  const hasName = (name: string) => parsed.checkHost(name, { subject: "never", wildcards: false }) !== undefined;
+  return /^[\w.]+$/.test(machineName) && (hasName(machineName) || !hasName(EXECUTOR_SERVER_NAME));
 }
 
 /** Credentials that end their sockets. grpc-js would wait for the reply to a handshake or to a graceful close. */

@@ -8,6 +8,8 @@ import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/prot
 import { monotonicClock, WallClock } from "./clocks.js";
 import { connectSocket, DatagramSession } from "./datagrams.js";
 import { BatchDecoder } from "./decoding.js";
+import { isSameTarget, type Target } from "./directory.js";
+import type { Discovery } from "./discovery.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
 import type { ResolvedOptions } from "./options.js";
 import type { Call } from "./routing/call.js";
@@ -19,9 +21,17 @@ function createClosedError(): RejectedError {
   return new RejectedError(400, "client_closed", "the client is closed");
 }
 
-/** Emits `change` when a stream has opened, ended or reported a new state. */
+/**
+ * It has streams to one group, whose executors forward the calls that other groups own. Emits `change` when a stream has
+ * opened, ended or reported a new state.
+ */
 export class Driver extends EventEmitter<{ change: [] }> {
   readonly router: Router;
+  /** By endpoint index. */
+  readonly targets: Target[];
+  #group: string | undefined;
+  /** By endpoint index: ends the present stream, or the wait for the next one. */
+  readonly #attempts: AbortController[] = [];
   readonly wallClock = new WallClock(Date.now(), monotonicClock.getTimeMs());
   readonly #senders = new Map<number, Sender>();
   readonly #closer = new AbortController();
@@ -31,10 +41,15 @@ export class Driver extends EventEmitter<{ change: [] }> {
   #timer: NodeJS.Timeout | undefined;
   #timerAt = Infinity;
 
-  constructor(options: ResolvedOptions) {
+  constructor(
+    private readonly options: ResolvedOptions,
+    private readonly discovery: Discovery,
+  ) {
     super();
-    const regions = options.endpoints.map((endpoint) => endpoint.region);
-    const transports = options.endpoints.map((endpoint) => new Transport(endpoint, options));
+    this.#group = discovery.directory.listSeedGroups()[0];
+    this.targets = this.#listTargets();
+    discovery.onReply = () => this.#updateTargets();
+    const regions = this.targets.map((target) => target.region);
     this.router = new Router(regions, options.region, randomInt(2 ** 32), {
       onBatch: (link) => this.#senders.get(link.index)?.scheduleBatch(link),
       onDatagram: (link) => this.#senders.get(link.index)?.scheduleDatagrams(link),
@@ -42,7 +57,12 @@ export class Driver extends EventEmitter<{ change: [] }> {
     this.#usesDatagrams = options.backupTransport === "datagram";
     this.#maxInFlightCount = options.maxInFlightCount;
     setMaxListeners(0, this.#closer.signal);
-    this.#endpointLoops = transports.map((transport, index) => this.#runEndpoint(index, transport));
+    this.#endpointLoops = this.targets.map((_, index) => this.#runEndpoint(index));
+  }
+
+  /** It aborts when the client closes. */
+  get closeSignal(): AbortSignal {
+    return this.#closer.signal;
   }
 
   get isClosed(): boolean {
@@ -92,9 +112,39 @@ export class Driver extends EventEmitter<{ change: [] }> {
   async close(): Promise<void> {
     const [{ scheduler }, error] = [this.router, createClosedError()];
     for (const call of scheduler.calls.values()) scheduler.expireCall(call, error);
-    this.#closer.abort();
+    for (const controller of [this.#closer, ...this.#attempts]) controller.abort();
+    this.discovery.close();
     clearTimeout(this.#timer);
     await Promise.all(this.#endpointLoops);
+  }
+
+  /** Returns each group's executors: the ready ones first, by their health and distance. */
+  listGroups(): Map<string, Target[]> {
+    const ready = this.router.table.listReady().map(({ index }) => this.targets[index]!);
+    const getRank = (target: Target) => {
+      const rank = ready.findIndex((other) => isSameTarget(other, target));
+      return rank >= 0 ? rank : ready.length + Number(target.region !== this.options.region);
+    };
+    const groups = this.discovery.directory.listGroups();
+    for (const targets of groups.values()) targets.sort((left, right) => getRank(left) - getRank(right));
+    return groups;
+  }
+
+  #listTargets(): Target[] {
+    const groups = this.discovery.directory.listGroups();
+    if (this.#group === undefined || !groups.has(this.#group)) [this.#group] = groups.keys();
+    return groups.get(this.#group!)!;
+  }
+
+  /** A group that succeeds the client's own may have another size. Surplus endpoints then repeat its executors. */
+  #updateTargets(): void {
+    const targets = this.#listTargets();
+    for (const [index, previous] of this.targets.entries()) {
+      this.targets[index] = targets[index % targets.length]!;
+      if (!isSameTarget(previous, this.targets[index])) this.#attempts[index]?.abort();
+    }
+    const regions = this.targets.map((target) => target.region);
+    this.router.table.setRegions(regions, this.options.region);
   }
 
   /** The timer serves extra copies, resends and pings. No first copy waits for it. */
@@ -118,21 +168,23 @@ export class Driver extends EventEmitter<{ change: [] }> {
   }
 
   /** Keeps one stream to an endpoint open. */
-  async #runEndpoint(index: number, transport: Transport): Promise<void> {
+  async #runEndpoint(index: number): Promise<void> {
     const backoff = new ReconnectBackoff();
     while (!this.isClosed) {
-      const error = await this.#runStream(index, transport, backoff).catch((cause: unknown) => cause);
+      const [target, { signal }] = [this.targets[index]!, (this.#attempts[index] = new AbortController())];
+      const error = await this.#runStream(index, target, backoff, signal).catch((cause: unknown) => cause);
       const failure = error instanceof RejectedError ? error : createUnreachableError(String(error));
       if (this.isClosed) return;
       this.router.handleDisconnected(index, failure, this.readClocks().now);
       this.#updateTimer();
       this.emit("change");
-      await backoff.waitForNextAttempt(failure, this.#closer.signal);
+      if (!signal.aborted) this.discovery.refreshDocument(target);
+      await backoff.waitForNextAttempt(failure, signal);
     }
   }
 
-  async #runStream(index: number, transport: Transport, backoff: ReconnectBackoff): Promise<void> {
-    const { signal } = this.#closer;
+  async #runStream(index: number, target: Target, backoff: ReconnectBackoff, signal: AbortSignal): Promise<void> {
+    const transport = new Transport(target, this.options);
     const address = await transport.findAddress(signal);
     const socket = this.#usesDatagrams ? await connectSocket(address, transport.port) : undefined;
     try {
@@ -147,9 +199,12 @@ export class Driver extends EventEmitter<{ change: [] }> {
           this.#senders.set(index, new Sender(stream, session, socket));
           this.router.handleConnected(index, batch, session !== undefined, openedAt, monotonicClock.getTimeMs());
           backoff.resetDelay();
+          this.discovery.refreshDocument();
         }
         this.#updateTimer();
-        if (batch.state) this.emit("change");
+        if (!batch.state) continue;
+        if (batch.state.documentVersion > this.discovery.directory.version) this.discovery.refreshDocument(target);
+        this.emit("change");
       }
     } finally {
       this.#senders.get(index)?.close();

@@ -1,14 +1,10 @@
 /** Calls to one executor: the outcome stream, status, explanations and the emergency stop. */
 
-import {
-  create,
-  type DescMessage,
-  fromBinary,
-  type MessageInitShape,
-  type MessageShape,
-  toBinary,
-} from "@bufbuild/protobuf";
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
+import { monotonicClock } from "./clocks.js";
+import type { Target } from "./directory.js";
+import { Discovery } from "./discovery.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
 import { Executor } from "./generated/quorate/v1/executor_pb.js";
 import type {
@@ -37,12 +33,24 @@ export class ExecutorClient {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
 
+  /** It calls the address that `options` has. `discover` returns the present machines instead. */
   constructor(
     options: ClientOptions,
     readonly name: string,
+    target?: Target,
   ) {
     this.#timeoutMs = resolveOptions(options).timeoutMs;
-    this.#transport = new Transport(findEndpoint(options, name), options);
+    this.#transport = new Transport(target ?? findEndpoint(options.endpoints, name), options);
+  }
+
+  /** Asks all of `options.endpoints` for the cluster document, and returns the executors of its highest version. */
+  static async discover(options: ClientOptions): Promise<ExecutorClient[]> {
+    const [{ timeoutMs }, discovery] = [resolveOptions(options), new Discovery(options)];
+    // Each call reports the failure of its own executor.
+    await discovery.searchDocument(monotonicClock.getTimeMs() + timeoutMs);
+    discovery.close();
+    const targets = [...discovery.directory.listGroups().values()].flat();
+    return targets.map((target) => new ExecutorClient(options, target.name, target));
   }
 
   getStatus(): Promise<ExecutorStatus> {
@@ -95,7 +103,7 @@ export class ExecutorClient {
     const backoff = new ReconnectBackoff();
     while (!signal?.aborted) {
       try {
-        for await (const page of this.#sendRequest(Executor.method.streamOutcomes, { ...request, cursor }, signal)) {
+        for await (const page of this.#transport.sendRequest(Executor.method.streamOutcomes, { ...request, cursor }, signal)) {
           cursor = page.nextCursor;
           backoff.resetDelay();
           yield page;
@@ -113,23 +121,10 @@ export class ExecutorClient {
   ): Promise<MessageShape<Output>> {
     const signal = AbortSignal.timeout(Math.ceil(this.#timeoutMs));
     try {
-      for await (const response of this.#sendRequest(method, request, signal)) return response;
+      for await (const response of this.#transport.sendRequest(method, request, signal)) return response;
     } catch (error) {
       if (!signal.aborted) throw error;
     }
     throw createUnreachableError(`${this.name}: no reply in timeoutMs=${this.#timeoutMs}`);
-  }
-
-  async *#sendRequest<Input extends DescMessage, Output extends DescMessage>(
-    { name, input, output }: Method<Input, Output>,
-    request: MessageInitShape<Input>,
-    signal?: AbortSignal,
-  ): AsyncGenerator<MessageShape<Output>> {
-    const encoded = toBinary(input, create(input, request));
-    const address = await this.#transport.findAddress(signal);
-    const stream = this.#transport.openStream(address, name, (response) => fromBinary(output, response), signal);
-    stream.sendRequest(encoded);
-    stream.endRequests();
-    yield* stream.responses;
   }
 }

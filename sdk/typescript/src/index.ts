@@ -1,7 +1,7 @@
 /** Asynchronous client of a quorate cluster. The manual is docs/typescript-sdk.md. */
 
 export type { Certified, FinalAnswer, Pending, Refused, Submitted } from "./answers.js";
-export { Client, type ReadOptions, type SubmitOptions } from "./client.js";
+export { Client, type ReadOptions, type SubmitOptions, type SubscribeOptions } from "./client.js";
 export { ConfigError, InDoubtError, QuorateError, RejectedError } from "./errors.js";
 export { ExecutorClient, type OutcomeFilter } from "./executor-client.js";
 export type { Provisional, Simulation } from "./generated/quorate/v1/preview_pb.js";
@@ -27,3 +27,4 @@ export type {
 export { computeIntentKey } from "./intent.js";
 export { type ClientOptions, type Endpoint, loadClientOptions } from "./options.js";
 export type { Statistics } from "./routing/dispatcher.js";
+export type { ClusterPage } from "./subscription.js";

@@ -34,9 +34,13 @@ export interface Endpoint {
 }
 
 export interface ClientOptions {
+  /** The seeds: one to seven executors, from which the client learns the others. */
   readonly endpoints: readonly Endpoint[];
   readonly token: string;
-  /** The authority that signed the executors' certificates. Required for `https` endpoints. */
+  /**
+   * The authority that signs the executors' certificates and the cluster document. Required for `https` endpoints.
+   * Without the cluster's own authority, the client uses only `endpoints`.
+   */
   readonly caPem?: string;
   /** The region in which the bot runs. Its executors are preferred unless another is clearly faster. */
   readonly region?: string;
@@ -115,7 +119,7 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
   return { ...options, timeoutMs: Math.min(timeoutMs, MAX_TIMEOUT_MS), maxInFlightCount, backupTransport };
 }
 
-export function findEndpoint({ endpoints }: ClientOptions, name: string): Endpoint {
+export function findEndpoint(endpoints: readonly Endpoint[], name: string): Endpoint {
   const endpoint = endpoints.find((candidate) => candidate.name === name);
   checkValue(endpoint !== undefined, "executor", name, `one of ${endpoints.map((entry) => entry.name).join(", ")}`);
   return endpoint;

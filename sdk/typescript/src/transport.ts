@@ -14,9 +14,10 @@ import {
 } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
 
-import { CONNECT_TIMEOUT_MS, findReachableAddress, SocketClosingCredentials } from "./connection.js";
+import { CONNECT_TIMEOUT_MS, findReachableAddress, permitsMachine, SocketClosingCredentials } from "./connection.js";
+import type { Target } from "./directory.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
-import { type ClientOptions, type Endpoint, parseUrl } from "./options.js";
+import { type ClientOptions, parseUrl } from "./options.js";
 
 const KEEP_ALIVE_INTERVAL_MS = 2_500;
 const FIRST_RECONNECT_DELAY_MS = 100;
@@ -80,7 +81,7 @@ export class Transport {
   readonly #channelOptions = { ...CHANNEL_OPTIONS };
   readonly #metadata = new grpc.Metadata();
 
-  constructor(endpoint: Endpoint, { token, caPem = "" }: ClientOptions) {
+  constructor(endpoint: Target, { token, caPem = "" }: ClientOptions) {
     const { hostname, port, isSecure } = parseUrl(endpoint);
     const host = hostname.replace(/^\[|\]$/g, "");
     this.#host = host;
@@ -88,8 +89,12 @@ export class Transport {
     this.#name = endpoint.name;
     this.#metadata.set("authorization", `Bearer ${token}`);
     if (!isSecure) return;
+    const { machineName } = endpoint;
     this.#credentials = grpc.credentials.createSsl(Buffer.from(caPem), null, null, {
-      checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+      checkServerIdentity: (_, certificate) =>
+        machineName === undefined || permitsMachine(certificate, machineName)
+          ? checkServerIdentity(host, certificate)
+          : new Error(`the certificate is not that of machine_name=${machineName}`),
     });
     // This is the TLS server name, where Node does not permit an IP address.
     this.#channelOptions["grpc.ssl_target_name_override"] = isIP(host) ? "executor.invalid" : host;
@@ -100,6 +105,19 @@ export class Transport {
     return findReachableAddress(this.#host, this.port, signal).catch((error: NodeJS.ErrnoException) => {
       throw createUnreachableError(`${this.#name}: ${error.message || error.code}`);
     });
+  }
+
+  /** Connects, and yields the responses to one request. */
+  async *sendRequest<Input extends DescMessage, Output extends DescMessage>(
+    { name, input, output }: Method<Input, Output>,
+    request: MessageInitShape<Input>,
+    signal?: AbortSignal,
+  ): AsyncGenerator<MessageShape<Output>> {
+    const encoded = toBinary(input, create(input, request));
+    const stream = this.openStream(await this.findAddress(signal), name, (response) => fromBinary(output, response), signal);
+    stream.sendRequest(encoded);
+    stream.endRequests();
+    yield* stream.responses;
   }
 
   /** Connects and starts a call. The caller must read `responses`, whose end closes the connection. */

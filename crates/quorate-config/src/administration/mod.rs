@@ -21,6 +21,7 @@ use quorate_types::Slot;
 use quorate_wire::ClusterVersion;
 
 pub use self::pending_changes::PendingChanges;
+use crate::AuthorityKey;
 use crate::certificates::CertificateAuthority;
 use crate::cluster_file::ClusterFile;
 use crate::document::{ClusterDocument, Member};
@@ -29,7 +30,7 @@ use crate::executor_config::ExecutorConfig;
 use crate::executor_file::ExecutorFile;
 use crate::files::{get_directory, read_text, remove_temporary_files, write_text};
 use crate::layout::{CA_FILE, ClusterLayout};
-use crate::signed_document::{AuthorityKey, SignedDocument};
+use crate::signed_document::SignedDocument;
 use crate::tokens::Token;
 
 /// The configurations of all executors, under a lock that excludes concurrent changes.

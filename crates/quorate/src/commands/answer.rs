@@ -23,7 +23,7 @@ pub fn print_answer(
         Err(ClientError::InDoubt { reason }) => IntentStatus::Pending { reason: reason.into() },
         Err(error) => return Err(error.into()),
     };
-    let names = client.get_executor_names();
+    let names = &client.list_owner_names(intent_id);
     arguments.print_effect(&describe_status(&status, names), &status.to_json(intent_id, names));
     Ok(choose_exit_code(&status).into())
 }

@@ -4,8 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
 use quorate_api::Intent;
-use quorate_client::{Client, ClientError, FireOptions, IntentStatus};
+use quorate_client::{Client, ClientError, ClientOptions, ClusterSubscription, FireOptions, IntentStatus};
 use quorate_cluster::FaultKind;
+use quorate_types::IntentKey;
 use serde_json::Value;
 
 use crate::cluster::{TestCluster, create_intent, wait_until};
@@ -65,6 +66,41 @@ async fn every_intent_lands_once_when_the_nearest_executor_is_paused_or_killed()
             cluster.cluster.undo_fault(fault_id.unwrap()).unwrap();
         }
     }
+}
+
+/// Reads pages until `keys` has that of `intent_id`, and returns the last cursor.
+async fn read_until_outcome(subscription: &mut ClusterSubscription, keys: &mut Vec<String>, intent_id: &str) -> String {
+    loop {
+        let page = tokio::time::timeout(Duration::from_secs(90), subscription.read_page()).await.unwrap().unwrap();
+        keys.extend(page.outcomes.into_iter().map(|outcome| outcome.intent_key));
+        if keys.contains(&IntentKey::from_intent_id(intent_id).to_string()) {
+            return page.next_cursor;
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_seed_leads_to_all_executors_and_a_subscription_outlives_two_of_them() {
+    let cluster = TestCluster::start().await;
+    let mut options = ClientOptions::from_config(&cluster.cluster.get_client_config(0).unwrap()).unwrap();
+    options.endpoints.truncate(1);
+    let client = Client::connect(options).await.unwrap();
+    let (mut subscription, mut keys) = (client.subscribe_outcomes("earliest", None).unwrap(), Vec::new());
+    let mut cursors = Vec::new();
+    // The second executor still runs, but learns of no refusal.
+    for (index, kind) in [FaultKind::Kill, FaultKind::Partition { one_way: false }].into_iter().enumerate() {
+        let intent_id = format!("landed/{index}");
+        client.submit(&create_intent(&intent_id, index)).await.unwrap();
+        cursors.push(read_until_outcome(&mut subscription, &mut keys, &intent_id).await);
+        let cursor: Value = serde_json::from_str(&cursors[index]).unwrap();
+        cluster.apply_fault(kind, cursor["g0"]["executor"].as_str().unwrap());
+    }
+    client.settle("refused").await.unwrap();
+    read_until_outcome(&mut subscription, &mut keys, "refused").await;
+    assert_eq!(keys.len(), 3, "keys={keys:?}");
+    let (mut resumed, mut keys) = (client.subscribe_outcomes(&cursors[0], None).unwrap(), Vec::new());
+    read_until_outcome(&mut resumed, &mut keys, "refused").await;
+    assert!(keys.contains(&IntentKey::from_intent_id("landed/1").to_string()), "keys={keys:?}");
 }
 
 /// Sends `intent` again after each 503, as the SDKs do, and returns the first other answer.

@@ -7,6 +7,7 @@ from .executor_client import ExecutorClient
 from .intent import Action, Address, Custom, Instructions, Intent, Liquidation, Rebalance, compute_intent_key
 from .options import ClientOptions, Endpoint
 from .routing.copies import Statistics
+from .subscription import ClusterPage
 from .v1.preview_pb2 import Provisional
 
 __all__ = [
@@ -15,6 +16,7 @@ __all__ = [
     "Certified",
     "Client",
     "ClientOptions",
+    "ClusterPage",
     "ConfigError",
     "Custom",
     "Endpoint",

@@ -15,23 +15,43 @@ from grpclib.utils import Wrapper
 CONNECT_TIMEOUT_S = 2
 # The next address of a host is tried after this time, beside the earlier ones.
 ADDRESS_DELAY_S = 0.25
+# A DNS name in every certificate that the cluster's authority issues.
+EXECUTOR_SERVER_NAME = "executor.quorate.invalid"
 
 
 class ExecutorChannel(Channel):
     """Its connect timeout starts after the name lookup, which takes 5 s for each name server that is silent."""
 
+    # The machine whose certificate the server must have. `None` accepts any.
+    machine_name: str | None = None
+
     async def _create_connection(self) -> H2Protocol:
         addresses = await resolve_host(str(self._host), int(self._port or 0))
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            tcp_socket = await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=ADDRESS_DELAY_S)
             transport, protocol = await self._loop.create_connection(
                 self._protocol_factory,
-                sock=tcp_socket,
+                sock=await open_socket(addresses),
                 ssl=self._ssl,
                 server_hostname=self._host if self._ssl else None,
             )
         abort_on_close(protocol.connection, transport)
+        if self.machine_name and not permits_machine(transport.get_extra_info("peercert"), self.machine_name):
+            protocol.processor.close()
+            raise OSError(f"the certificate is not that of machine_name={self.machine_name}")
         return protocol
+
+
+def permits_machine(certificate: Any, machine_name: str) -> bool:
+    """Returns false if the cluster's authority has issued `certificate` to another machine.
+
+    One that the operator has supplied names no machine, and a connection without TLS has `None`.
+    """
+    names = (certificate or {}).get("subjectAltName", ())
+    return ("DNS", machine_name) in names or ("DNS", EXECUTOR_SERVER_NAME) not in names
+
+
+async def open_socket(addresses: Sequence[Any]) -> socket.socket:
+    return await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=ADDRESS_DELAY_S)
 
 
 async def resolve_host(host: str, port: int) -> Sequence[Any]:

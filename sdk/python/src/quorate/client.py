@@ -4,19 +4,21 @@ import asyncio
 import contextlib
 import copy
 import itertools
-from collections.abc import Callable
+from collections.abc import AsyncGenerator, Callable
 from typing import Any, Self
 
 from solders.pubkey import Pubkey
 
 from .answers import Answer, FinalAnswer
+from .discovery import Discovery
 from .driver import Driver, get_time_ms
 from .encoding import check_type, check_unsigned, encode_read, encode_settle, encode_submit, parse_intent_id
 from .errors import QuorateError, RejectedError
 from .intent import Intent
-from .options import ClientOptions
+from .options import ClientOptions, find_name_index
 from .routing.call import Call, Kind
 from .routing.copies import Statistics
+from .subscription import ClusterPage, follow_outcomes
 from .v1.executor_pb2 import GetTemporarySignerRequest, TemporarySigner
 from .v1.preview_pb2 import Provisional
 from .wall_clock import MAX_BACKUP_LEAD_MS, MAX_WINDOW_MS, compute_remaining_window_ms
@@ -40,12 +42,17 @@ class Client:
 
     @classmethod
     async def connect(cls, options: ClientOptions) -> Self:
-        """Waits until an executor is ready. Raises `RejectedError` on a bad token, or after `options.timeout_ms`."""
-        client = cls(options, Driver(options))
+        """Learns the executors from the seeds, and waits until one is ready.
+
+        Raises `RejectedError` on a bad token, or after `options.timeout_ms`.
+        """
+        discovery, client, deadline = Discovery(options), None, get_time_ms() + options.timeout_ms
         try:
-            await client._wait_until_ready()
+            await discovery.wait_for_document(asyncio.get_running_loop().time() + options.timeout_ms / 1000)
+            client = cls(options, Driver(options, discovery))
+            await client._wait_until_ready(deadline)
         except BaseException:
-            await client.close()
+            await (client or discovery).close()
             raise
         return client
 
@@ -59,7 +66,7 @@ class Client:
 
     def list_blocked_endpoints(self) -> list[str]:
         """Returns the names of the connected executors that datagrams do not reach. Their backups go on the stream."""
-        return [self._options.endpoints[index].name for index in self._driver.router.table.list_blocked_indexes()]
+        return [self._driver.targets[index].endpoint.name for index in self._driver.router.table.list_blocked_indexes()]
 
     def submit(
         self, intent: Intent, *, on_provisional: Callable[[Provisional], object] | None = None
@@ -103,11 +110,23 @@ class Client:
         The executor waits at most `wait_ms` for a final answer. An id of which a quorum has no record raises
         `RejectedError` with the code `unknown_intent`.
         """
-        index = None if executor is None else self._options.find_endpoint_index(executor)
+        endpoints = [target.endpoint for target in self._driver.targets]
+        index = None if executor is None else find_name_index(endpoints, executor)
         tag, wait_ms = next(self._tags), min(check_unsigned("wait_ms", wait_ms, 32), MAX_WAIT_MS)
         encoded = encode_read(tag, intent_id, wait_ms)
         answer: Answer = await self._start_id_call(tag, encoded, "read", wait_ms + READ_MARGIN_MS, index)
         return answer
+
+    def subscribe_outcomes(
+        self, cursor: str = "earliest", *, token: str | None = None
+    ) -> AsyncGenerator[ClusterPage, None]:
+        """Yields the outcomes of the whole cluster, whichever executors are up. A page may be empty.
+
+        `cursor` is "earliest", "latest", or the `next_cursor` of such a page. With `token`, only the outcomes of the
+        API token with that name pass.
+        """
+        self._driver.check_loop()
+        return follow_outcomes(self._options, self._driver.list_groups, cursor, token)
 
     async def close(self) -> None:
         """Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`."""
@@ -157,9 +176,8 @@ class Client:
         self._driver.start_call(call, now)
         return future
 
-    async def _wait_until_ready(self) -> None:
+    async def _wait_until_ready(self, deadline: float) -> None:
         table, changed = self._driver.router.table, self._driver.connections_changed
-        deadline = get_time_ms() + self._options.timeout_ms
         grace_ends_at = min(get_time_ms() + CONNECT_GRACE_PERIOD_MS, deadline)
         while True:
             now = get_time_ms()

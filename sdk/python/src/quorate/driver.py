@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 import random
@@ -13,7 +14,9 @@ from grpclib.client import Channel, Stream
 
 from .answers import decode_reply
 from .datagrams import DatagramSession
-from .errors import RejectedError, create_unreachable_error
+from .directory import Target
+from .discovery import Discovery
+from .errors import ConfigError, RejectedError, create_unreachable_error
 from .options import ClientOptions
 from .routing.call import Call
 from .routing.router import Router
@@ -34,11 +37,18 @@ def create_closed_error() -> RejectedError:
 
 
 class Driver:
-    def __init__(self, options: ClientOptions) -> None:
+    """It has streams to one group, whose executors forward the calls that other groups own."""
+
+    def __init__(self, options: ClientOptions, discovery: Discovery) -> None:
         self.loop = asyncio.get_running_loop()
-        regions = [endpoint.region for endpoint in options.endpoints]
-        self._channels: dict[int, Channel] = {}
-        self._transports = [Transport(endpoint, options) for endpoint in options.endpoints]
+        self._options, self._discovery, discovery.on_reply = options, discovery, self._update_targets
+        self._group = next(iter(discovery.directory.list_seed_groups()), None)
+        # By endpoint index.
+        self.targets = self._list_targets()
+        regions = [target.endpoint.region for target in self.targets]
+        self._connections: dict[int, tuple[Transport, Channel]] = {}
+        # By endpoint index: the task of the present connection attempt or stream.
+        self._attempts: dict[int, asyncio.Task[RejectedError]] = {}
         self._output_events = [asyncio.Event() for _ in regions]
         seed = random.getrandbits(32)
         self.router = Router(regions, options.region, seed, self._wake_sender, self._schedule_datagrams)
@@ -52,7 +62,7 @@ class Driver:
         self.is_closed = False
         self._timer: asyncio.Handle | None = None
         self._timer_at = math.inf
-        self._tasks = [self.loop.create_task(self._run_endpoint(*entry)) for entry in enumerate(self._transports)]
+        self._tasks = [self.loop.create_task(self._run_endpoint(index)) for index in range(len(regions))]
 
     def check_loop(self) -> None:
         """Raises `RejectedError` unless the caller runs on the event loop that connected the client."""
@@ -93,7 +103,7 @@ class Driver:
         for link in table.list_ready():
             if error.is_transient and link.index in table.links:
                 try:
-                    transport, channel = self._transports[link.index], self._channels[link.index]
+                    transport, channel = self._connections[link.index]
                     return await transport.call_method(channel, method, request, response_type, timeout_ms)
                 except RejectedError as rejection:
                     error = rejection
@@ -108,7 +118,34 @@ class Driver:
             task.cancel()
         if self._timer is not None:
             self._timer.cancel()
-        await asyncio.wait(self._tasks)
+        await asyncio.wait([*self._tasks, *self._attempts.values()])
+        await self._discovery.close()
+
+    def list_groups(self) -> dict[str, list[Target]]:
+        """Returns each group's executors: the ready ones first, by their health and distance."""
+        if self.is_closed:
+            raise create_closed_error()
+        ranks = {self.targets[link.index]: rank for rank, link in enumerate(self.router.table.list_ready())}
+        return {
+            name: sorted(
+                group, key=lambda own: (ranks.get(own, len(ranks)), own.endpoint.region != self._options.region)
+            )
+            for name, group in self._discovery.directory.list_groups().items()
+        }
+
+    def _list_targets(self) -> list[Target]:
+        groups = self._discovery.directory.list_groups()
+        self._group = self._group if self._group in groups else next(iter(groups))
+        return groups[self._group]
+
+    def _update_targets(self) -> None:
+        """A group that succeeds the client's own may have another size. Surplus endpoints then repeat its executors."""
+        for index, target in zip(range(len(self.targets)), itertools.cycle(self._list_targets())):
+            if target != self.targets[index]:
+                self.targets[index] = target
+                if index in self._attempts:
+                    self._attempts[index].cancel()
+        self.router.table.set_regions([target.endpoint.region for target in self.targets], self._options.region)
 
     def _wake_sender(self, index: int) -> None:
         """A new call may be the first that its executor owes an acknowledgement for."""
@@ -147,25 +184,43 @@ class Driver:
         self.router.handle_timer(now)
         self._update_timer()
 
-    async def _run_endpoint(self, index: int, transport: Transport) -> None:
+    async def _run_endpoint(self, index: int) -> None:
         """Keeps one stream to an endpoint open."""
         backoff = ReconnectBackoff()
         while not self.is_closed:
+            target = self.targets[index]
+            self._attempts[index] = self.loop.create_task(self._connect_endpoint(index, target, backoff))
             try:
-                with transport.create_channel() as self._channels[index]:
-                    async with transport.open_stream(self._channels[index], "StreamIntents", ReplyBatch) as stream:
-                        await self._run_stream(index, stream, backoff)
-            except RejectedError as error:
-                failure = error
-            except Exception as error:
-                # An endpoint that ended silently would keep its calls and never reconnect.
-                failure = create_unreachable_error(repr(error))
-                logger.exception("the stream to endpoint index=%d failed", index)
+                failure = await self._attempts[index]
+            except asyncio.CancelledError:
+                if self.is_closed or self._tasks[index].cancelling():
+                    raise
+                failure = create_unreachable_error("the executor has moved")
+                backoff.reset_delay()
             self.router.handle_disconnected(index, failure, self.read_clocks()[1])
             self._update_timer()
             self.connections_changed.set()
-            if not self.is_closed:
+            if not self.is_closed and target == self.targets[index]:
+                self._discovery.refresh_document(target.endpoint)
                 await asyncio.sleep(backoff.get_next_delay_s(failure))
+
+    async def _connect_endpoint(self, index: int, target: Target, backoff: ReconnectBackoff) -> RejectedError:
+        """Returns why the stream has ended or did not open."""
+        try:
+            transport = Transport(target, self._options)
+            with transport.create_channel() as channel:
+                self._connections[index] = transport, channel
+                async with transport.open_stream(channel, "StreamIntents", ReplyBatch) as stream:
+                    await self._run_stream(index, stream, backoff)
+        except RejectedError as error:
+            return error
+        except ConfigError as error:
+            return create_unreachable_error(str(error))
+        except Exception as error:
+            # An endpoint that ended silently would keep its calls and never reconnect.
+            logger.exception("the stream to endpoint index=%d failed", index)
+            return create_unreachable_error(repr(error))
+        return create_unreachable_error("the stream has ended")
 
     async def _run_stream(self, index: int, stream: Stream[bytes, ReplyBatch], backoff: ReconnectBackoff) -> None:
         opened_at = get_time_ms()
@@ -179,6 +234,8 @@ class Driver:
         self._update_timer()
         backoff.reset_delay()
         self.connections_changed.set()
+        self._discovery.refresh_document()
+        self._check_document_version(index, first_batch)
         sender = self.loop.create_task(self._send_batches(index, stream))
         try:
             while True:
@@ -194,6 +251,11 @@ class Driver:
         self._update_timer()
         if batch.HasField("state"):
             self.connections_changed.set()
+            self._check_document_version(index, batch)
+
+    def _check_document_version(self, index: int, batch: ReplyBatch) -> None:
+        if batch.state.document_version > self._discovery.directory.version:
+            self._discovery.refresh_document(self.targets[index].endpoint)
 
     async def _send_batches(self, index: int, stream: Stream[bytes, ReplyBatch]) -> None:
         """Each message holds whatever is queued when the previous one has been written."""

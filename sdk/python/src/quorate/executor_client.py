@@ -2,9 +2,12 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Sequence
+from typing import Self
 
 from google.protobuf.message import Message
 
+from .directory import Target
+from .discovery import Discovery
 from .encoding import check_list, check_type
 from .errors import RejectedError
 from .options import ClientOptions
@@ -24,10 +27,23 @@ MAX_FIND_COUNT = 1_000
 class ExecutorClient:
     """The executor `name`. Each call opens a connection, so this class suits tools, not a bot's triggers."""
 
-    def __init__(self, options: ClientOptions, name: str) -> None:
+    def __init__(self, options: ClientOptions, name: str, *, _target: Target | None = None) -> None:
+        """It calls the address that `options` has. `discover` returns the present machines instead."""
         self.name = name
         self._timeout_ms = options.timeout_ms
-        self._transport = Transport(options.endpoints[options.find_endpoint_index(name)], options)
+        self._transport = Transport(_target or Target(options.endpoints[options.find_endpoint_index(name)]), options)
+
+    @classmethod
+    async def discover(cls, options: ClientOptions) -> list[Self]:
+        """Asks all seeds for the cluster document, and returns the executors of its highest version."""
+        discovery = Discovery(options)
+        try:
+            # Each call reports the failure of its own executor.
+            await discovery.search_document(asyncio.get_running_loop().time() + options.timeout_ms / 1000)
+        finally:
+            await discovery.close()
+        targets = [target for group in discovery.directory.list_groups().values() for target in group]
+        return [cls(options, target.endpoint.name, _target=target) for target in targets]
 
     async def get_status(self) -> ExecutorStatus:
         return await self._call_method("GetStatus", GetStatusRequest(), ExecutorStatus)

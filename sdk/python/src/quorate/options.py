@@ -32,10 +32,12 @@ class Endpoint:
 @dataclass(frozen=True, slots=True)
 class ClientOptions:
     endpoints: Sequence[Endpoint]
+    """The seeds: one to seven executors, from which the client learns the others."""
     token: str = field(repr=False)
     _: KW_ONLY
     ca_pem: str | None = field(default=None, repr=False)
-    """The authority that signed the executors' certificates. Required for `https` endpoints."""
+    """The authority that signs the executors' certificates and the cluster document. Required for `https` endpoints.
+    Without the cluster's own authority, the client uses only `endpoints`."""
     region: str | None = None
     """The region in which the bot runs. Its executors are preferred unless another is clearly faster."""
     timeout_ms: float = 60_000
@@ -79,10 +81,14 @@ class ClientOptions:
             raise ConfigError(TOKEN_PATTERN.sub("(a token)", f"{path}: {error}")) from None
 
     def find_endpoint_index(self, name: str) -> int:
-        names = [endpoint.name for endpoint in self.endpoints]
-        if name not in names:
-            raise ConfigError(f"executor: expected one of {names}, got {name!r}")
-        return names.index(name)
+        return find_name_index(self.endpoints, name)
+
+
+def find_name_index(endpoints: Sequence[Endpoint], name: str) -> int:
+    names = [endpoint.name for endpoint in endpoints]
+    if name not in names:
+        raise ConfigError(f"executor: expected one of {names}, got {name!r}")
+    return names.index(name)
 
 
 def parse_url(endpoint: Endpoint) -> tuple[str, int, bool]:

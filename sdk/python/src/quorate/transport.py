@@ -17,8 +17,9 @@ from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
 from .channel import ExecutorChannel, StreamInterrupter
+from .directory import Target
 from .errors import ConfigError, RejectedError, create_unreachable_error
-from .options import ClientOptions, Endpoint, parse_url
+from .options import ClientOptions, parse_url
 
 KEEP_ALIVE_INTERVAL_S = 2.5
 HTTP2_WINDOW_BYTES = 16 << 20
@@ -66,18 +67,18 @@ class EncodedRequestCodec(CodecBase):
 
 
 class Transport:
-    def __init__(self, endpoint: Endpoint, options: ClientOptions) -> None:
-        self._name = endpoint.name
-        self._host, self._port, is_secure = parse_url(endpoint)
+    def __init__(self, target: Target, options: ClientOptions) -> None:
+        self._name, self._machine_name = target.endpoint.name, target.machine_name
+        self._host, self._port, is_secure = parse_url(target.endpoint)
         self._metadata = {"authorization": f"Bearer {options.token}"}
         self._tls_context = create_tls_context(options.ca_pem) if is_secure else None
 
     def create_channel(self) -> contextlib.closing[Channel]:
         """The channel connects at its first call."""
         codec = EncodedRequestCodec()
-        return contextlib.closing(
-            ExecutorChannel(self._host, self._port, ssl=self._tls_context, codec=codec, config=CONFIGURATION)
-        )
+        channel = ExecutorChannel(self._host, self._port, ssl=self._tls_context, codec=codec, config=CONFIGURATION)
+        channel.machine_name = self._machine_name
+        return contextlib.closing(channel)
 
     async def call_method(
         self, channel: Channel, method: str, request: Message, response_type: type[Response], timeout_ms: float
@@ -139,10 +140,10 @@ def get_peer_address(stream: Stream[bytes, Response]) -> tuple[socket.AddressFam
     return socket.AF_INET6 if ":" in address[0] else socket.AF_INET, address
 
 
-def create_tls_context(ca_pem: str | None) -> ssl.SSLContext:
+def create_tls_context(ca_pem: str | None, protocol: str = "h2") -> ssl.SSLContext:
     """Trusts `ca_pem` and no other authority."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.set_alpn_protocols(["h2"])
+    context.set_alpn_protocols([protocol])
     try:
         context.load_verify_locations(cadata=ca_pem)
     except (ssl.SSLError, TypeError) as error:

@@ -17,12 +17,12 @@ export class LinkTable {
   /** By endpoint index: why the last stream ended or did not open. */
   readonly connectionErrors = new Map<number, RejectedError>();
   /** By endpoint index: the endpoints of its region. */
-  readonly regions: readonly EndpointMask[];
+  regions: readonly EndpointMask[] = [];
   /** The region of the nearest executor that is neither stopped nor unavailable. */
   nearestRegion: EndpointMask = 0;
   pinSlot = 0;
   #landingSlot = 0;
-  readonly #homeRegion: EndpointMask;
+  #homeRegion: EndpointMask = 0;
   readonly #firstTurn: number;
   /** By health: the endpoints with that health or a better one. */
   #endpointsByHealth: EndpointMask[] = [];
@@ -30,10 +30,14 @@ export class LinkTable {
   #bestLinks: (Link[] | undefined)[] = [];
 
   constructor(regions: readonly string[], homeRegion: string | undefined, seed: number) {
+    this.#firstTurn = seed % 1_000;
+    this.setRegions(regions, homeRegion);
+  }
+
+  setRegions(regions: readonly string[], homeRegion: string | undefined): void {
     const findRegion = (name?: string) => regions.reduce((mask, other, index) => mask | (+(other === name) << index), 0);
     this.regions = regions.map(findRegion);
     this.#homeRegion = findRegion(homeRegion);
-    this.#firstTurn = seed % 1_000;
     this.updateRanking();
   }
 

@@ -18,17 +18,20 @@ class LinkTable:
     """Sets of endpoints are bit masks of their indexes."""
 
     def __init__(self, regions: Sequence[str], home_region: str | None, seed: int) -> None:
+        self._first_turn = seed % 1_000
+        # By endpoint index: the open streams, and why the last stream of the others ended or did not open.
+        self.links: dict[int, Link] = {}
+        self.connection_errors: dict[int, RejectedError] = {}
+        self.pin_slot = self._landing_slot = 0
+        self.set_regions(regions, home_region)
+
+    def set_regions(self, regions: Sequence[str], home_region: str | None) -> None:
         def list_region(region: str | None) -> int:
             return sum(1 << index for index, other in enumerate(regions) if other == region)
 
         # By endpoint index: the endpoints of its region.
         self.regions = [list_region(region) for region in regions]
         self._home_region = list_region(home_region)
-        self._first_turn = seed % 1_000
-        # By endpoint index: the open streams, and why the last stream of the others ended or did not open.
-        self.links: dict[int, Link] = {}
-        self.connection_errors: dict[int, RejectedError] = {}
-        self.pin_slot = self._landing_slot = 0
         self.update_ranking()
 
     def record_landing(self, slot: int) -> None:

@@ -75,18 +75,20 @@ class Reply(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., answer: _Optional[_Union[_intent_pb2.IntentAnswer, _Mapping]] = ..., error: _Optional[_Union[_intent_pb2.Error, _Mapping]] = ...) -> None: ...
 
 class ServerState(_message.Message):
-    __slots__ = ("pin_slot", "is_ready", "has_quorum", "is_stopped", "is_slow")
+    __slots__ = ("pin_slot", "is_ready", "has_quorum", "is_stopped", "is_slow", "document_version")
     PIN_SLOT_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
     HAS_QUORUM_FIELD_NUMBER: _ClassVar[int]
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     IS_SLOW_FIELD_NUMBER: _ClassVar[int]
+    DOCUMENT_VERSION_FIELD_NUMBER: _ClassVar[int]
     pin_slot: int
     is_ready: bool
     has_quorum: bool
     is_stopped: bool
     is_slow: bool
-    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: bool = ..., has_quorum: bool = ..., is_stopped: bool = ..., is_slow: bool = ...) -> None: ...
+    document_version: int
+    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: bool = ..., has_quorum: bool = ..., is_stopped: bool = ..., is_slow: bool = ..., document_version: _Optional[int] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("executor_index", "executor_names", "datagram_session_id", "datagram_key")
