@@ -1,6 +1,8 @@
 //! Stores how far the outcome store is complete, and keeps the log short
 //! by discarding records that the outcome store or a later record has replaced.
 
+use std::collections::VecDeque;
+
 use quorate_types::{BlockTime, Slot};
 use quorate_wire::Coverage;
 
@@ -14,12 +16,13 @@ impl<D: Driver> Node<D> {
     /// Runs for the life of the executor.
     pub async fn run_checkpoints(&self) -> ! {
         let (started_us, mut next_us) = (self.driver.get_monotonic_us(), 0);
-        let mut previous_log_end = None;
+        // The end of the log at the start of each epoch that a shard may still need.
+        let mut epoch_starts = VecDeque::new();
         loop {
             self.driver.sleep(self.settings.checkpoint_interval_us).await;
             // The logged requests complete the outcomes that the recovery copies.
             if !self.is_ready() {
-                previous_log_end = None;
+                epoch_starts.clear();
                 let now_us = self.driver.get_monotonic_us();
                 if now_us >= next_us {
                     next_us = now_us + (now_us - started_us) / RECOVERY_INTERVAL_DIVISOR;
@@ -27,11 +30,14 @@ impl<D: Driver> Node<D> {
                 }
                 continue;
             }
-            let log_end = self.driver.get_log_end();
-            self.query_shards(ShardInput::StartLogEpoch).await;
+            epoch_starts.push_back(self.driver.get_log_end());
+            let old_epoch_count = self.query_shards(ShardInput::StartLogEpoch).await.into_iter().max().unwrap_or(0);
             self.append_spending_checkpoint().await;
             let deletion_floor = self.store_checkpoint().await;
-            previous_log_end.replace(log_end).into_iter().for_each(|ticket| self.driver.truncate_log(ticket));
+            if let Some(unneeded_count) = epoch_starts.len().checked_sub(old_epoch_count + 2) {
+                epoch_starts.drain(..unneeded_count);
+                self.driver.truncate_log(epoch_starts[0]);
+            }
             self.driver.set_retention_watermark(deletion_floor);
         }
     }

@@ -64,7 +64,7 @@ pub enum ShardInput<W> {
     Block(BlockTime),
     Restore(UnfinishedIntent),
     Flush(oneshot::Sender<()>),
-    StartLogEpoch(oneshot::Sender<()>),
+    StartLogEpoch(oneshot::Sender<usize>),
     ListUnfinished(oneshot::Sender<Vec<UnfinishedIntent>>),
     Activate(oneshot::Sender<()>),
 }

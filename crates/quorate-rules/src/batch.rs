@@ -30,6 +30,12 @@ impl MemberSet {
         self.0 >> position & 1 == 1
     }
 
+    /// Returns the position that the member at `position` has after a split by this set, in whichever part holds it.
+    pub fn compute_split_position(self, position: usize) -> usize {
+        let earlier_count = (self.0 & ((1 << position) - 1)).count_ones() as usize;
+        if self.contains(position) { earlier_count } else { position - earlier_count }
+    }
+
     pub fn iter(self) -> impl Iterator<Item = usize> {
         let clear_lowest = |&bits: &u32| Some(bits & (bits - 1)).filter(|&bits| bits != 0);
         std::iter::successors((self.0 != 0).then_some(self.0), clear_lowest).map(|bits| bits.trailing_zeros() as usize)
@@ -82,6 +88,7 @@ mod tests {
         assert_eq!(MemberSet::from_count(MAX_MEMBER_COUNT).find_leaving_members(MAX_MEMBER_COUNT), None);
         assert_eq!(create_set(&[1, 3]).find_leaving_members(4), Some(create_set(&[1, 3])));
         assert_eq!(create_set(&[0, 2]).find_leaving_members(4), Some(create_set(&[1, 3])));
+        assert_eq!([0, 1, 2, 3].map(|position| create_set(&[1, 3]).compute_split_position(position)), [0, 0, 1, 1]);
         let mut elements = vec!['a', 'b', 'c', 'd'];
         assert_eq!(create_set(&[1, 3]).extract_elements(&mut elements), ['b', 'd']);
         assert_eq!((elements, Vec::from_iter(create_set(&[0, 5, 31]).iter())), (vec!['a', 'c'], vec![0, 5, 31]));

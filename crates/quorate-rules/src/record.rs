@@ -103,7 +103,6 @@ impl Record {
 
     /// Turns the record of a batch's representative into that of the member with `version`.
     pub fn replace_version(&mut self, version: Version) {
-        assert!(self.close.is_none(), "a batch has a close");
         self.ballots.iter_mut().flatten().for_each(|vote| vote.version = version);
     }
 

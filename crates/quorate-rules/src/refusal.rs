@@ -7,11 +7,12 @@
 //! No member may be left out. One that is past the retention does not reply, and the intent then gets no refusal.
 
 use quorate_types::{
-    BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, RequestMetadata, Slot, TokenId,
+    BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, RefusalReason, Request,
+    RequestMetadata, Slot, TokenId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochNumber, Incarnations};
+use crate::{EpochNumber, Incarnations, IntentKind};
 
 /// Each of these is known to whoever has the votes, and explains the other reasons. The last takes precedence.
 const VOTING_REASONS: [RefusalReason; 3] =
@@ -45,6 +46,22 @@ pub struct RefusedRequest {
 }
 
 impl RefusedRequest {
+    pub fn from_request(request: &Request) -> Self {
+        Self { pinned_slot: Some(request.pinned_slot), token: request.token, metadata: request.metadata.clone() }
+    }
+
+    pub fn from_outcome(outcome: &Outcome) -> Self {
+        let details = &outcome.details;
+        Self { pinned_slot: outcome.pinned_slot, token: details.token, metadata: details.metadata.clone() }
+    }
+
+    /// Turns the request of a batch's representative into `member`'s. A value without a request stays.
+    pub fn replace_member(&mut self, member: &Self) {
+        if self.pinned_slot.is_some() {
+            self.clone_from(member);
+        }
+    }
+
     /// Replaces this value by `other` only if that is a request and this is none, or only that has a token or an id.
     pub fn merge(&mut self, other: &Self) {
         let compute_rank =
@@ -62,6 +79,15 @@ pub struct RefusalValue {
     /// In a draft, the newest final block that the member knows.
     pub block: BlockTime,
     pub request: RefusedRequest,
+}
+
+impl RefusalValue {
+    pub fn into_outcome(self, key: IntentKey, kind: IntentKind) -> Outcome {
+        let (mut outcome, bound_slot) = (Outcome::from_refusal(key, self.reason, self.block), kind.get_bound_slot());
+        (outcome.pinned_slot, outcome.is_slot_bound) = (bound_slot.or(self.request.pinned_slot), bound_slot.is_some());
+        (outcome.details.token, outcome.details.metadata) = (self.request.token, self.request.metadata);
+        outcome
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,6 +108,12 @@ pub struct RefusalState {
 impl RefusalState {
     fn get_accepted_view(&self) -> Option<ViewId> {
         self.accepted.as_ref().map(|proposal| proposal.view)
+    }
+
+    /// See [`RefusedRequest::replace_member`].
+    pub fn replace_member(&mut self, request: &RefusedRequest) {
+        self.request.replace_member(request);
+        self.accepted.iter_mut().for_each(|proposal| proposal.value.request.replace_member(request));
     }
 
     /// Adds the state of an earlier process or of a source.
@@ -150,6 +182,14 @@ impl MemberStates {
 
     pub fn get_view(&self) -> ViewId {
         self.view
+    }
+
+    /// See [`RefusedRequest::replace_member`].
+    pub fn replace_member(&mut self, request: &RefusedRequest) {
+        for state in self.states.iter_mut().flatten() {
+            let (MemberState::Draft(value) | MemberState::Accepted(Proposal { value, .. })) = state;
+            value.request.replace_member(request);
+        }
     }
 
     /// Ignores a state of another view, and one that `member` has left.

@@ -142,7 +142,7 @@ impl Tally {
 
     /// Turns the tally of a batch's representative into that of the member with `version`.
     pub fn replace_version(&mut self, version: Version) {
-        assert!(self.versions.len() <= 1 && self.closes.is_none(), "a batch has a second version or a close");
+        assert!(self.versions.len() <= 1, "a batch has a second version");
         self.versions.fill(version);
     }
 

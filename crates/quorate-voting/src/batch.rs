@@ -4,14 +4,22 @@
 //! other members, with their values in place of its own. `quorate-rules` says which input a batch may take, and
 //! `journal/batch-path.md` has the measurements.
 
-use quorate_rules::{CertifiedTransaction, ClaimNumber, MemberBinding, MemberSet, Version};
-use quorate_types::{IntentKey, Outcome};
+use quorate_rules::{CertifiedTransaction, ClaimNumber, MemberBinding, MemberSet, RefusedRequest, Version};
+use quorate_types::{IntentKey, KeyPrefix, Outcome};
 use quorate_wire::{
     BatchMessage, Claim, IntentTerms, LogRecord, Message, RequestSummary, Reservation, TieBreaker, VoteCheck,
 };
 
 use crate::candidate::Candidate;
 use crate::event::Event;
+
+/// This many further members of a batch cost about as much as a single intent.
+const MEMBERS_PER_COST_UNIT: usize = 6;
+
+/// Returns the CPU time of a step for `member_count` intents with one state, in steps of a single intent.
+pub fn estimate_step_cost(member_count: usize) -> usize {
+    1 + member_count / MEMBERS_PER_COST_UNIT
+}
 
 /// What a message is compared with. It is apart from the rest, so that a vote reads few cache lines.
 #[derive(Clone, Copy)]
@@ -33,10 +41,30 @@ pub(super) struct FinishedMember {
     pub own_version: Option<Version>,
 }
 
-/// Each list has the representative at position 0. One of `open` and `finished` is empty.
+/// What a copy of the representative's state needs in order to become that of another member without an outcome.
+#[expect(clippy::large_enum_variant, reason = "it is only an argument")]
+pub(super) enum MemberValues {
+    Open(OpenMember),
+    Closing(RefusedRequest),
+}
+
+impl MemberValues {
+    pub fn to_refused_request(&self) -> RefusedRequest {
+        match self {
+            Self::Open(member) => RefusedRequest::from_request(&member.candidate.request),
+            Self::Closing(request) => request.clone(),
+        }
+    }
+}
+
+/// Each list has the representative at position 0. Only one of `open`, `closing` and `finished` has members.
 pub(super) struct Batch {
     pub names: Vec<MemberName>,
     pub open: Vec<OpenMember>,
+    /// The members that only a peer's close or proposal has named. This executor has no request for them.
+    pub closing: Vec<RefusedRequest>,
+    /// The members had expired when the batch began. They can differ in their pins, so they never vote together.
+    pub has_expired_start: bool,
     pub finished: Vec<FinishedMember>,
     /// What a block shows of each member, between its arrival and the members' outcomes.
     pub landings: Vec<Outcome>,
@@ -67,11 +95,56 @@ impl MemberName {
 impl Batch {
     pub fn with_capacity(member_count: usize) -> Self {
         let (names, open) = (Vec::with_capacity(member_count), Vec::with_capacity(member_count));
-        Self { names, open, finished: Vec::new(), landings: Vec::new() }
+        Self { names, open, closing: Vec::new(), has_expired_start: false, finished: Vec::new(), landings: Vec::new() }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.open.is_empty()
+        !self.finished.is_empty()
+    }
+
+    pub fn copy_member(&self, position: usize) -> MemberValues {
+        let open = self.open.get(position).cloned().map(MemberValues::Open);
+        open.unwrap_or_else(|| MemberValues::Closing(self.closing[position].clone()))
+    }
+
+    pub fn take_members(&mut self) -> impl Iterator<Item = MemberValues> + use<> {
+        let open = std::mem::take(&mut self.open).into_iter().map(MemberValues::Open);
+        open.chain(std::mem::take(&mut self.closing).into_iter().map(MemberValues::Closing))
+    }
+
+    /// Returns the one request that the shared state's refusal may name for the member at `position`.
+    pub fn get_refused_request(&self, position: usize) -> RefusedRequest {
+        let open = self.open.get(position).map(|member| RefusedRequest::from_request(&member.candidate.request));
+        let finished = || self.finished.get(position).map(|member| RefusedRequest::from_outcome(&member.outcome));
+        open.or_else(finished).unwrap_or_else(|| self.closing[position].clone())
+    }
+
+    /// Compares `request` with [`Self::get_refused_request`], whose copy would update a shared reference count.
+    pub fn has_refused_request(&self, position: usize, request: &RefusedRequest) -> bool {
+        match self.open.get(position).map(|member| &member.candidate.request) {
+            Some(own) => {
+                (Some(own.pinned_slot), own.token, &own.metadata)
+                    == (request.pinned_slot, request.token, &request.metadata)
+            }
+            None if self.is_finished() => *request == self.get_refused_request(position),
+            None => *request == self.closing[position],
+        }
+    }
+
+    /// Returns the terms of the member at `position`, given the representative's.
+    pub fn get_terms(&self, position: usize, first: IntentTerms) -> IntentTerms {
+        let deadline_ms = self.open.get(position).map(|member| member.candidate.request.deadline_ms);
+        IntentTerms { key: self.names[position].key, deadline_ms: deadline_ms.unwrap_or(first.deadline_ms), ..first }
+    }
+
+    pub fn has_prefix(&self, prefix: KeyPrefix) -> bool {
+        self.names.iter().any(|name| name.key.to_prefix() == prefix)
+    }
+
+    pub fn add_closing_member(&mut self, key: IntentKey, request: RefusedRequest) {
+        self.names.push(MemberName { key, binding: MemberBinding::UNBOUND });
+        self.closing.push(request);
+        self.has_expired_start = true;
     }
 
     pub fn has_key(&self, key: IntentKey) -> bool {
@@ -87,6 +160,8 @@ impl Batch {
         Self {
             names: moved.extract_elements(&mut self.names),
             open: moved.extract_elements(&mut self.open),
+            closing: moved.extract_elements(&mut self.closing),
+            has_expired_start: self.has_expired_start,
             finished: moved.extract_elements(&mut self.finished),
             landings: moved.extract_elements(&mut self.landings),
         }
@@ -116,18 +191,22 @@ impl Batch {
 
     /// Does the same for the log record of an open batch.
     pub fn repeat_log_record(&self, record: &LogRecord, records: &mut Vec<LogRecord>) {
-        let LogRecord::Intent { terms, record, requests, refusal: None, reservations } = record else {
+        let LogRecord::Intent { terms, record, requests, refusal, reservations } = record else {
             panic!("a batch has written a record that only one intent can have: record={record:?}");
         };
-        records.extend(self.open[1..].iter().map(|member| {
-            let (request, mut record) = (&member.candidate.request, record.clone());
-            member.candidate.get_version().into_iter().for_each(|version| record.replace_version(version));
+        records.extend((1..self.names.len()).map(|position| {
+            let (member, mut record, mut refusal) = (self.open.get(position), record.clone(), refusal.clone());
+            let candidate = member.map(|member| &member.candidate);
+            candidate.and_then(Candidate::get_version).into_iter().for_each(|version| record.replace_version(version));
+            refusal.iter_mut().for_each(|state| state.replace_member(&self.get_refused_request(position)));
+            let to_summary =
+                |candidate: &Candidate| RequestSummary { vote: requests[0].vote, ..candidate.to_summary() };
             LogRecord::Intent {
-                terms: IntentTerms { key: request.key, kind: terms.kind, deadline_ms: request.deadline_ms },
+                terms: self.get_terms(position, *terms),
                 record,
-                requests: [RequestSummary { vote: requests[0].vote, ..member.candidate.to_summary() }].into(),
-                refusal: None,
-                reservations: reservations.iter().filter_map(|_| member.create_reservation()).collect(),
+                requests: candidate.map(to_summary).into_iter().collect(),
+                refusal,
+                reservations: reservations.iter().filter_map(|_| member?.create_reservation()).collect(),
             }
         }));
     }
@@ -179,6 +258,12 @@ impl Batch {
                 let members = names.map(|name| name.key).collect();
                 BatchMessage::NoClaims { kind: terms.kind, deadline_ms: deadline_ms(), is_scarce, members }
             }
+            Message::Query { needs_records, is_ingress, query_id, .. } => BatchMessage::Queries {
+                needs_records,
+                is_ingress,
+                query_id,
+                members: names.map(|name| name.key).collect(),
+            },
             _ => return None,
         })
     }
@@ -189,16 +274,16 @@ impl Batch {
         match &mut message {
             Message::Record { terms, record, claims, .. } => {
                 name.replace_claims(claims);
-                let member = &self.open[position];
-                (terms.key, terms.deadline_ms) = (name.key, member.candidate.request.deadline_ms);
-                member.candidate.get_version().into_iter().for_each(|version| record.replace_version(version));
+                *terms = self.get_terms(position, *terms);
+                let version = self.open.get(position).and_then(|member| member.candidate.get_version());
+                version.into_iter().for_each(|version| record.replace_version(version));
             }
             Message::Reservations { key, claims, .. } => {
                 *key = name.key;
                 name.replace_claims(claims);
             }
             Message::Outcome { outcome, .. } => **outcome = self.finished[position].outcome.clone(),
-            Message::Query { key, .. } | Message::AcknowledgementRequest { key } => *key = name.key,
+            Message::AcknowledgementRequest { key } => *key = name.key,
             Message::PrefixQuery { prefix } => *prefix = name.key.to_prefix(),
             Message::Request { .. }
             | Message::CompactVote { .. }
@@ -207,6 +292,7 @@ impl Batch {
             | Message::OutcomeAcknowledgement { .. }
             | Message::Claim { .. }
             | Message::NoClaim { .. }
+            | Message::Query { .. }
             | Message::Batch(_) => unreachable!("it has an abbreviation: message={message:?}"),
             Message::NoRecord { .. } | Message::Close { .. } | Message::Proposal { .. } => {
                 panic!("a batch has sent a message that only one intent can have: message={message:?}")

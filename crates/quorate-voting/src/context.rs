@@ -6,13 +6,16 @@ use std::sync::Arc;
 use quorate_rules::{CertifiedTransaction, IntentKind, LogSequence, StoreCoverage, ViewId};
 use quorate_spending::Settlements;
 use quorate_types::{Backoff, BlockTime, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
-use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, TieBreaker, View};
+use quorate_wire::{
+    Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, RefusalStep, TieBreaker, View,
+};
 
 use crate::batch::Batch;
 use crate::build_queue::BuildQueue;
 use crate::confirmed::ConfirmedOutcomes;
 use crate::intent_index::IntentIndex;
 use crate::ledger_link::LedgerLink;
+use crate::log_epochs::LogEpochs;
 use crate::retry_budget::{RetryBudget, Urgency};
 use crate::timer::{Timer, Timers};
 use crate::undecided::{MemberWaits, UndecidedCloses};
@@ -60,9 +63,9 @@ pub(super) struct SharedState {
     proven_mismatch_until_us: [u64; MAX_EXECUTOR_COUNT],
     pub settlements: Settlements,
     pub ledger_link: LedgerLink,
-    pub log_epoch: u64,
-    /// The number of unfinished intents whose newest log record is from an even and from an odd epoch.
-    pub epoch_intent_counts: [usize; 2],
+    pub log_epochs: LogEpochs,
+    /// So many records await their sync that no termination starts.
+    pub has_log_backlog: bool,
     pub unfinished: UnfinishedCounts,
     pub confirmed: ConfirmedOutcomes,
     pub build_queue: BuildQueue,
@@ -98,8 +101,8 @@ impl SharedState {
             proven_mismatch_until_us: Default::default(),
             settlements: Settlements::default(),
             ledger_link: LedgerLink::default(),
-            log_epoch: 0,
-            epoch_intent_counts: [0; 2],
+            log_epochs: LogEpochs::new(),
+            has_log_backlog: false,
             unfinished: UnfinishedCounts::default(),
             confirmed: ConfirmedOutcomes::default(),
             build_queue: BuildQueue::default(),
@@ -346,6 +349,17 @@ impl Context<'_> {
     pub fn send_with_delivery(&mut self, receivers: ExecutorSet, message: Message, delivery: Delivery) {
         if !self.shared.is_active || receivers.is_empty() {
             return;
+        }
+        if let Some((step, terms, request)) = RefusalStep::split_message(&message) {
+            let (route, step) = ((receivers, delivery), (step, terms));
+            if let Some(batch) = &self.header.batch {
+                assert!(request.is_none_or(|request| batch.has_refused_request(0, &request)), "message={message:?}");
+                let members =
+                    batch.names.iter().enumerate().map(|(at, name)| (name.key, batch.get_refused_request(at)));
+                return self.effects.push_refusal_step(route, step, members);
+            } else if let Some(request) = request.filter(|_| delivery == Delivery::REPAIR) {
+                return self.effects.push_refusal_step(route, step, [(terms.key, request)].into_iter());
+            }
         }
         let mut push_message = |message| self.effects.messages.push((receivers, message, delivery));
         let Some(batch) = &self.header.batch else { return push_message(message) };

@@ -1,11 +1,14 @@
 //! What a shard reads from its executor, and the buffer in which it collects what the executor must do.
 
-use quorate_rules::{CertifiedTransaction, LogSequence};
+use quorate_rules::{CertifiedTransaction, LogSequence, MAX_MEMBER_COUNT, RefusedRequest};
 use quorate_spending::SpendingMeter;
 use quorate_types::{ActionHash, BlockTime, ExecutorIndex, ExecutorSet, IntentKey};
-use quorate_wire::{Delivery, LogRecord, Lookup, Message};
+use quorate_wire::{BatchMessage, Delivery, IntentTerms, LogRecord, Lookup, Message, RefusalStep};
 
 use crate::Event;
+
+/// A refusal's message looks for an equal step among this many of the pass's newest messages.
+const MAX_MERGE_DISTANCE: usize = 16;
 
 /// The state that all shards of an executor read. No method may block.
 pub trait SharedQueries {
@@ -47,5 +50,29 @@ impl Effects {
             doubtful_blocks: Vec::new(),
             exceeded_caps: Vec::new(),
         }
+    }
+
+    /// Sends `step` for `new_members`, which share the kind and the deadline of `terms`. After the deadline it extends an equal
+    /// message of this pass, so a peer's batch survives the replies of an executor that holds its members apart.
+    pub(super) fn push_refusal_step(
+        &mut self,
+        (receivers, delivery): (ExecutorSet, Delivery),
+        (new_step, terms): (RefusalStep, IntentTerms),
+        new_members: impl ExactSizeIterator<Item = (IntentKey, RefusedRequest)>,
+    ) {
+        let recent = self.messages.iter_mut().rev().take(MAX_MERGE_DISTANCE);
+        for (_, message, _) in recent.filter(|known| (known.0, known.2) == (receivers, delivery)) {
+            if let Message::Batch(BatchMessage::RefusalSteps { kind, deadline_ms, step, members }) = message
+                && delivery == Delivery::REPAIR
+                && (*kind, **step) == (terms.kind, new_step)
+                && members.len() + new_members.len() <= MAX_MEMBER_COUNT
+            {
+                *deadline_ms = terms.deadline_ms.max(*deadline_ms);
+                return members.extend(new_members);
+            }
+        }
+        let (IntentTerms { kind, deadline_ms, .. }, step) = (terms, Box::new(new_step));
+        let message = BatchMessage::RefusalSteps { kind, deadline_ms, step, members: new_members.collect() };
+        self.messages.push((receivers, Message::Batch(message), delivery));
     }
 }

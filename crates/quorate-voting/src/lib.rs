@@ -17,6 +17,7 @@ mod finished;
 mod intent;
 mod intent_index;
 mod ledger_link;
+mod log_epochs;
 mod prefix_map;
 mod retry_budget;
 mod shard;
@@ -26,6 +27,7 @@ mod undecided;
 mod unfinished_counts;
 mod voting;
 
+pub use batch::estimate_step_cost;
 pub use build_result::{BuildResult, BuildResults, MAX_BUILD_BATCH_COUNT};
 pub use effects::{Effects, SharedQueries};
 pub use event::{Event, OutcomeSource};

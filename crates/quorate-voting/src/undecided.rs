@@ -13,8 +13,8 @@ const WAIT_REPORT_INTERVAL_US: u64 = 250_000;
 struct Multiset<T>(BTreeMap<T, usize>);
 
 impl<T: Copy + Ord> Multiset<T> {
-    fn insert(&mut self, value: T) {
-        *self.0.entry(value).or_default() += 1;
+    fn insert(&mut self, value: T, count: usize) {
+        *self.0.entry(value).or_default() += count;
     }
 
     fn remove(&mut self, value: T) {
@@ -38,9 +38,9 @@ pub(super) struct UndecidedCloses {
 }
 
 impl UndecidedCloses {
-    pub fn add_close(&mut self, block: BlockTime) {
-        self.count += 1;
-        self.blocks.insert(block);
+    pub fn add_closes(&mut self, block: BlockTime, count: usize) {
+        self.count += count;
+        self.blocks.insert(block, count);
     }
 
     pub fn remove_close(&mut self, block: BlockTime) {
@@ -77,7 +77,7 @@ impl MemberWaits {
     pub fn replace_wait(&mut self, wait: &mut MemberWait, next: MemberWait) {
         let kept = if wait.start_us == next.start_us { wait.members & next.members } else { ExecutorSet::EMPTY };
         (wait.members - kept).iter().for_each(|member| self.start_times_us[member].remove(wait.start_us));
-        (next.members - kept).iter().for_each(|member| self.start_times_us[member].insert(next.start_us));
+        (next.members - kept).iter().for_each(|member| self.start_times_us[member].insert(next.start_us, 1));
         self.awaited = (self.awaited | next.members).filter(|member| self.start_times_us[member].find_min().is_some());
         *wait = next;
     }

@@ -49,7 +49,10 @@ pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, EpochStatus, Heartbeat, HeartbeatExtension, Phase, PinReport, StopStatus};
 pub use log_record::LogRecord;
 pub use membership::Membership;
-pub use message::{BatchMessage, CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RequestTag, TieBreaker};
+pub use message::{
+    BatchMessage, CloseQuery, IntentTerms, KeyHead, LandingReport, Message, RefusalStep, RequestTag, SharedValue,
+    TieBreaker,
+};
 pub use packet::PacketCodec;
 pub use persistent_state::{Coverage, InheritedDamage, PersistentState};
 use serde::Serialize;

@@ -2,6 +2,7 @@
 
 mod batch;
 mod packed_claims;
+mod refusal_step;
 
 use quorate_rules::{
     ClaimNumber, Close, Incarnation, IntentKind, MAX_ROUND_COUNT, MemberState, Proposal, Record, RefusedRequest, ViewId,
@@ -10,6 +11,7 @@ use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, R
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::{BatchMessage, TieBreaker};
+pub use self::refusal_step::{RefusalStep, SharedValue};
 use crate::{Claim, DecodeError, VoteCheck, check_range};
 
 /// Four bytes of a request's hash. They name the request to a receiver that has not built it.

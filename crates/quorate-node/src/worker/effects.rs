@@ -75,7 +75,7 @@ impl<D: Driver> ShardWorker<D> {
             _ => None,
         });
         driver.insert_outcomes(outcomes);
-        self.unsynced_batches.push_back((driver.append_log(log_records), *log_sequence));
+        self.log_queue.push_append(driver.append_log(log_records), *log_sequence, log_records.len());
         log_records.clear();
         *log_sequence += 1;
     }

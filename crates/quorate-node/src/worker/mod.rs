@@ -4,6 +4,7 @@ mod backups;
 mod calls;
 mod deferred;
 mod effects;
+mod log_queue;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,19 +12,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crossbeam_utils::atomic::AtomicCell;
 use futures::channel::oneshot;
-use quorate_rules::LogSequence;
 use quorate_types::{BlockTime, IntentKey, Priority, Slot, TokenId};
 use quorate_voting::{ClientRequest, PREFETCH_BATCH_COUNT, Shard};
-use quorate_wire::{BatchMessage, Message, Rejection, Reply, Ticket};
+use quorate_wire::{BatchMessage, Message, RefusalStep, Rejection, Reply};
 
 use self::backups::HeldBackups;
 use self::calls::HeldCalls;
-use self::deferred::DeferredInputs;
+use self::deferred::{DeferredInputs, DeferredWork};
+use self::log_queue::LogQueue;
 use super::admission::{PriorityAdmission, UnfinishedCounts, compute_token_budget};
 use super::{BuildBatch, Driver, Node, RouterInput, ShardInput};
 
-/// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
-const DEFERRED_BATCH_COUNT: usize = 32;
+/// The cost of a pass's deferred work while builds wait for less than the delay below, and otherwise.
+const DEFERRED_BUDGET: usize = 32;
+const BACKLOG_DEFERRED_BUDGET: usize = 4;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
 
 /// What a shard publishes after each pass.
@@ -81,8 +83,9 @@ pub struct ShardWorker<D: Driver> {
     earliest_close: Option<BlockTime>,
     /// The input for the router that the present pass has produced.
     outgoing: Vec<RouterInput<D::Waiter>>,
-    /// The appended batches that are not durable yet.
-    unsynced_batches: VecDeque<(Ticket, LogSequence)>,
+    log_queue: LogQueue,
+    /// A restoration that waits for the log, and all later input but the syncs.
+    blocked_inputs: VecDeque<ShardInput<D::Waiter>>,
     reported_slot: Slot,
 }
 
@@ -103,14 +106,20 @@ impl<D: Driver> ShardWorker<D> {
             admission_replies: Vec::new(),
             earliest_close: None,
             outgoing: Vec::new(),
-            unsynced_batches: VecDeque::new(),
+            log_queue: LogQueue::default(),
+            blocked_inputs: VecDeque::new(),
             reported_slot: 0,
         }
     }
 
     /// Returns the monotonic time at which [`ShardWorker::run_pass`] has work without new input.
     pub fn find_next_timeout_us(&self) -> Option<u64> {
-        let work_us = (!self.deferred_inputs.is_empty() || self.count_due_builds() > 0).then_some(0);
+        let work_us = match self.has_log_backlog() {
+            true => None,
+            false if self.blocked_inputs.is_empty() => self.deferred_inputs.find_timeout_us(),
+            false => Some(0),
+        };
+        let work_us = (self.count_due_builds() > 0).then_some(0).or(work_us);
         let timeouts_us =
             [work_us, self.shard.find_next_timeout_us(), self.backups.find_timeout_us(), self.calls.find_timeout_us()];
         timeouts_us.into_iter().flatten().min()
@@ -178,8 +187,27 @@ impl<D: Driver> ShardWorker<D> {
             let batch = inputs.as_slice().iter().take(PREFETCH_BATCH_COUNT);
             self.node.driver.prefetch_outcomes(batch.clone().flat_map(ShardInput::get_requests).map(|each| each.key));
             self.shard.prefetch_intents(batch.filter_map(ShardInput::find_prefix));
-            inputs.by_ref().take(PREFETCH_BATCH_COUNT).for_each(|input| self.admit_input(input));
+            inputs.by_ref().take(PREFETCH_BATCH_COUNT).for_each(|input| self.admit_or_block_input(input));
         }
+        while !self.has_log_backlog()
+            && let Some(input) = self.blocked_inputs.pop_front()
+        {
+            self.admit_input(input);
+        }
+        self.shard.set_log_backlog(self.has_log_backlog());
+    }
+
+    fn has_log_backlog(&self) -> bool {
+        self.log_queue.get_record_count() + self.shard.effects.log_records.len() >= self.node.settings.log_backlog_count
+    }
+
+    fn admit_or_block_input(&mut self, input: ShardInput<D::Waiter>) {
+        let is_blocked = match input {
+            ShardInput::Synced(_) => false,
+            ShardInput::Restore(_) if self.has_log_backlog() => true,
+            _ => !self.blocked_inputs.is_empty(),
+        };
+        if is_blocked { self.blocked_inputs.push_back(input) } else { self.admit_input(input) }
     }
 
     fn admit_input(&mut self, input: ShardInput<D::Waiter>) {
@@ -225,14 +253,15 @@ impl<D: Driver> ShardWorker<D> {
 
     fn handle_deferred_inputs(&mut self) {
         let has_time = self.shard.get_build_delay_us() < MAX_BUILD_DELAY_FOR_DEFERRED_US;
-        for _ in 0..if has_time { DEFERRED_BATCH_COUNT } else { 1 } {
-            let Some(input) = self.deferred_inputs.pop() else { return };
-            match input {
-                // It has had its `Accepted`.
-                ShardInput::ClientRequest { request, waiter, timeout_us, may_start: true } => {
-                    self.shard.handle_client_requests(&mut vec![ClientRequest { request, waiter, timeout_us }], |_| ());
-                }
-                input => self.handle_input(input),
+        let (budget, mut cost) = (if has_time { DEFERRED_BUDGET } else { BACKLOG_DEFERRED_BUDGET }, 0);
+        while cost < budget
+            && !self.has_log_backlog()
+            && let Some(work) = self.deferred_inputs.pop(self.now_us)
+        {
+            cost += work.estimate_cost();
+            match work {
+                DeferredWork::Input(input) => self.handle_input(input),
+                DeferredWork::Calls(mut calls) => self.shard.handle_client_requests(&mut calls, |_| ()),
             }
         }
     }
@@ -263,7 +292,7 @@ impl<D: Driver> ShardWorker<D> {
                 self.shard.set_membership(&membership);
             }
             ShardInput::Synced(ticket) => {
-                while let Some((_, sequence)) = self.unsynced_batches.pop_front_if(|batch| batch.0 <= ticket) {
+                while let Some(sequence) = self.log_queue.pop_synced(ticket) {
                     self.shard.handle_synced(sequence);
                 }
             }
@@ -314,6 +343,10 @@ impl<D: Driver> ShardWorker<D> {
             Message::Batch(BatchMessage::Requests { members, .. }) => (members[0].key, 2),
             Message::Batch(BatchMessage::Claims { members, .. }) => (members[0].0, 2),
             Message::Batch(BatchMessage::NoClaims { members, .. }) => (members[0], 2),
+            Message::Batch(BatchMessage::RefusalSteps { step, members, .. }) => match **step {
+                RefusalStep::Outcome { .. } => return true,
+                _ => (members[0].0, if step.is_question() { 3 } else { 2 }),
+            },
             Message::Close { terms, query: Some(_), .. } | Message::Proposal { terms, .. } => (terms.key, 3),
             Message::Close { terms, .. }
             | Message::Record { terms, .. }

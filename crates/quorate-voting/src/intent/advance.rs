@@ -216,8 +216,9 @@ impl<W> Intent<W> {
         let (Some(batch), Answer::Final { .. }) = (&context.header.batch, &answer) else {
             return self.answer_clients(&answer, answers);
         };
-        answers.extend(self.clients.drain(..).zip(&batch.finished).map(|(client, member)| {
-            client.create_answer(Answer::Final { outcome: member.outcome.clone(), is_conflict: false })
+        answers.extend(self.clients.drain(..).map(|client| {
+            let outcome = batch.finished[usize::from(client.member_position)].outcome.clone();
+            client.create_answer(Answer::Final { outcome, is_conflict: false })
         }));
     }
 
@@ -290,10 +291,6 @@ impl<W> Client<W> {
     }
 }
 
-fn create_refusal(context: &Context, RefusalValue { reason, block, request }: RefusalValue) -> Outcome {
-    let bound_slot = context.header.kind.get_bound_slot();
-    let mut refusal = Outcome::from_refusal(context.header.key, reason, block);
-    (refusal.pinned_slot, refusal.is_slot_bound) = (bound_slot.or(request.pinned_slot), bound_slot.is_some());
-    (refusal.details.token, refusal.details.metadata) = (request.token, request.metadata);
-    refusal
+fn create_refusal(context: &Context, value: RefusalValue) -> Outcome {
+    value.into_outcome(context.header.key, context.header.kind)
 }

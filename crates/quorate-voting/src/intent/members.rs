@@ -1,11 +1,12 @@
 //! The steps in which the members of a batch need states of their own: a split, and their outcomes.
 
-use quorate_rules::MemberSet;
-use quorate_types::Outcome;
+use quorate_rules::{MemberSet, RefusalValue};
+use quorate_types::{Outcome, OutcomeStatus};
+use smallvec::SmallVec;
 
-use super::{Intent, Stage};
+use super::{Client, Intent, Stage};
 use crate::OutcomeSource;
-use crate::batch::{Batch, FinishedMember};
+use crate::batch::{Batch, FinishedMember, MemberValues};
 use crate::context::Context;
 use crate::finished::Finished;
 use crate::voting::Voting;
@@ -17,20 +18,39 @@ impl<W> Intent<W> {
         let stage = match &self.stage {
             Stage::Voting(voting) => {
                 let mut copy = Box::new(Voting::clone(voting));
-                copy.replace_member(voting, &moved.names[0], moved.open[0].clone());
+                copy.replace_member(voting, &moved.names[0], moved.copy_member(0));
                 Stage::Voting(copy)
             }
             Stage::Finished(finished) => Stage::Finished(finished.copy_for_member(&moved.finished[0])),
         };
-        let mut clients = std::mem::take(&mut self.clients).into_vec();
-        let moved_clients = leaving.extract_elements(&mut clients).into();
-        self.clients = clients.into();
+        let mut moved_clients = SmallVec::new();
+        for mut client in std::mem::take(&mut self.clients) {
+            let position = usize::from(client.member_position);
+            client.member_position = leaving.compute_split_position(position) as u8;
+            if leaving.contains(position) { &mut moved_clients } else { &mut self.clients }.push(client);
+        }
         Self { stage, clients: moved_clients, retired_voting: None, lookup: None, undecided: None, ..*self }
+    }
+
+    /// Returns whether a client's request for a member of this batch adds nothing but the client. `is_known` says that it is
+    /// the member's request, and `is_expired` that it and the batch are past their deadlines.
+    pub fn permits_client(&self, is_known: bool, is_expired: bool) -> bool {
+        match &self.stage {
+            Stage::Voting(voting) => is_expired || is_known && voting.is_ingress(),
+            // Another executor than the ingress would ask for the acknowledgements of every member.
+            Stage::Finished(finished) => finished.outcome.get_signature().is_none() || self.is_announced,
+        }
+    }
+
+    /// Adds a client that [`Self::permits_client`].
+    pub fn join_client(&mut self, client: Client<W>) {
+        self.clients.push(client);
+        self.get_voting_mut().into_iter().for_each(Voting::join_client);
     }
 }
 
 /// Does for each member what [`Finished::from_voting`] does for a single intent, and settles all but the representative,
-/// whose landing is `outcome`.
+/// whose outcome is `outcome`.
 pub(super) fn finish_members(
     context: &mut Context,
     voting: &Voting,
@@ -40,19 +60,26 @@ pub(super) fn finish_members(
     let Some(mut batch) = context.header.batch.take() else {
         return Finished::from_voting(context, voting, outcome, source);
     };
-    let (block, voters) = (outcome.get_block_time(), outcome.voters);
+    let (block, voters, status) = (outcome.get_block_time(), outcome.voters, outcome.status);
     let first = Finished::from_voting(context, voting, outcome, source);
     batch.finished.reserve_exact(batch.names.len());
     batch.finished.push(first.clone().into_member());
     let (mut landings, mut copy) =
         (std::mem::take(&mut batch.landings).into_iter().skip(1), voting.copy_for_outcomes());
-    for (name, member) in batch.names.iter().zip(std::mem::take(&mut batch.open)).skip(1) {
-        let outcome = landings.next().unwrap_or_else(|| {
-            let built = member.candidate.get_transaction().expect("only a block finishes a batch without builds");
-            match source {
-                OutcomeSource::Peer => member.candidate.to_outcome(built.signature, block, voters),
-                _ => Outcome::from_landing(name.key, built.signature, block),
+    for (member, name) in batch.take_members().zip(&batch.names).skip(1) {
+        let outcome = landings.next().unwrap_or_else(|| match (status, &member) {
+            (OutcomeStatus::Refused { reason }, _) => {
+                let value = RefusalValue { reason, block, request: member.to_refused_request() };
+                value.into_outcome(name.key, context.header.kind)
             }
+            (OutcomeStatus::Submitted { .. }, MemberValues::Open(member)) => {
+                let built = member.candidate.get_transaction().expect("only a block finishes a batch without builds");
+                match source {
+                    OutcomeSource::Peer => member.candidate.to_outcome(built.signature, block, voters),
+                    _ => Outcome::from_landing(name.key, built.signature, block),
+                }
+            }
+            (_, MemberValues::Closing(_)) => panic!("a batch without requests has landed: key={}", name.key),
         });
         context.header.key = name.key;
         copy.replace_member(voting, name, member);

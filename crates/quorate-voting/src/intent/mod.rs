@@ -23,6 +23,8 @@ pub(super) struct Client<W> {
     /// `None` if the client sent no request.
     pub action_hashes: Option<[ActionHash; 2]>,
     pub expiry_us: u64,
+    /// The position of its intent in a batch, or else zero.
+    pub member_position: u8,
     /// The first query that was sent after this client's read of an unknown intent.
     pub query_id: u32,
     /// The peers that have denied that query or a later one.
@@ -49,7 +51,7 @@ pub(super) struct Intent<W> {
     /// The memory of the first stage, until the shard takes it for its pool.
     pub retired_voting: Option<Box<Voting>>,
     lookup: Option<Box<PendingLookup>>,
-    /// A batch has none, or one for each member in their order. Those have one expiry.
+    /// All members of a batch take the steps that the client of any needs.
     clients: SmallVec<[Client<W>; 1]>,
     /// Whether the peers were told that a client waits here.
     is_announced: bool,

@@ -2,7 +2,7 @@
 
 use quorate_rules::IntentKind;
 use quorate_types::ExecutorIndex;
-use quorate_wire::{BatchMessage, KeyHead, RequestTag};
+use quorate_wire::{BatchMessage, KeyHead, RefusalStep, RequestTag};
 
 use super::batches::{Group, Origin};
 use super::{Shard, SharedQueries};
@@ -11,10 +11,10 @@ use crate::batch::Batch;
 impl<W, Q: SharedQueries> Shard<W, Q> {
     pub(super) fn handle_batch_message(&mut self, sender: ExecutorIndex, message: BatchMessage) {
         let prefixes = (0..message.count_members()).map(|position| (position, message.get_prefix(position)));
-        if matches!(message, BatchMessage::Requests { .. }) {
+        if matches!(message, BatchMessage::Requests { .. } | BatchMessage::RefusalSteps { .. }) {
             prefixes.clone().for_each(|(_, prefix)| self.intents.prefetch_bucket(prefix));
         }
-        let grouping =
+        let mut grouping =
             self.group_items(prefixes, |item, batch, position| permits_item(&message, item, batch, position));
         grouping.groups.iter().for_each(|group| self.apply_to_group(sender, &message, group));
         if let BatchMessage::Requests { is_ingress, tie_breaker, mut members } = message {
@@ -25,15 +25,21 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             let requests = members.into_iter().map(|request| (request, None));
             return self.start_intents(Origin { sender, is_ingress, tie_breaker: Some(tie_breaker) }, requests, |_| ());
         }
+        if let BatchMessage::RefusalSteps { kind, deadline_ms, step, members } = &message
+            && step.is_question()
+            && *kind != IntentKind::DryRun
+            && self.has_expired(*deadline_ms)
+            && let Some((index, item_index)) = self.start_closing_batch(members, &mut grouping.single_indexes)
+        {
+            self.deliver_message(sender, message.expand_message(item_index), Some(index));
+        }
         for &item_index in &grouping.single_indexes {
             self.handle_message(sender, message.expand_message(item_index));
         }
     }
 
     fn apply_to_group(&mut self, sender: ExecutorIndex, message: &BatchMessage, group: &Group) {
-        let concerns_outcome =
-            matches!(message, BatchMessage::Requests { .. } | BatchMessage::OutcomeAcknowledgements { .. });
-        if !concerns_outcome && self.find_batch(group.index).is_some_and(Batch::is_finished) {
+        if self.find_batch(group.index).is_some_and(|batch| is_redundant(message, batch)) {
             return;
         }
         let index = self.isolate_group(group);
@@ -53,12 +59,43 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 }
 
+/// Returns whether `message` changes nothing for those members of `batch` that it is permitted for.
+fn is_redundant(message: &BatchMessage, batch: &Batch) -> bool {
+    match message {
+        // The peer's close has told all that a refusal needs of an expired request.
+        BatchMessage::Requests { .. } => !batch.closing.is_empty(),
+        BatchMessage::OutcomeAcknowledgements { .. } | BatchMessage::Queries { .. } => false,
+        BatchMessage::RefusalSteps { step, .. } => {
+            batch.is_finished()
+                && !step.is_question()
+                && !matches!(**step, RefusalStep::Outcome { is_ingress: true, .. })
+        }
+        _ => batch.is_finished(),
+    }
+}
+
 /// Returns whether the item of `message` at `item_index` tells the member at `position` nothing but the representative's
 /// item tells the representative.
 fn permits_item(message: &BatchMessage, item_index: usize, batch: &Batch, position: usize) -> bool {
     let (name, candidate) = (&batch.names[position], batch.open.get(position).map(|member| &member.candidate));
     let has_kind = |kind| candidate.is_none_or(|candidate| IntentKind::from_request(&candidate.request) == kind);
     let is_for_member = match message {
+        BatchMessage::RefusalSteps { kind, step, members, .. } => {
+            let (key, request) = &members[item_index];
+            let is_landing = batch.finished.first().is_some_and(|first| first.outcome.get_signature().is_some());
+            *key == name.key
+                && has_kind(*kind)
+                && if is_landing {
+                    !matches!(**step, RefusalStep::Outcome { .. })
+                } else {
+                    batch.has_refused_request(position, request)
+                }
+        }
+        BatchMessage::Queries { members, .. } => members[item_index] == name.key,
+        BatchMessage::Requests { is_ingress, members, .. } if !batch.closing.is_empty() => {
+            !is_ingress && members[item_index].key == name.key
+        }
+        _ if !batch.closing.is_empty() => false,
         BatchMessage::Requests { members, .. } => {
             members[item_index].key == name.key && candidate.is_none_or(|own| own.request == members[item_index])
         }

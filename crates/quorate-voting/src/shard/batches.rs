@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use quorate_rules::{MAX_MEMBER_COUNT, MemberSet};
+use quorate_rules::{IntentKind, MAX_MEMBER_COUNT, MemberSet, RefusedRequest};
 use quorate_types::{ExecutorIndex, IntentKey, KeyPrefix, Request};
 use quorate_wire::{Lookup, TieBreaker};
 use smallvec::SmallVec;
@@ -63,15 +63,17 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     /// Drains `calls`, and starts or joins their intents, as batches where possible. Each waiter gets one answer: after its
     /// timeout that is `Pending`, once a log has the intent. `on_start` gets the request of each new intent.
     pub fn handle_client_requests(&mut self, calls: &mut Vec<ClientRequest<W>>, mut on_start: impl FnMut(&Request)) {
-        let get_class = |ClientRequest { request, timeout_us, .. }: &ClientRequest<W>| {
-            let flags = request.flags;
-            (Reverse(flags.priority), request.pinned_slot, flags.is_slot_bound, flags.is_dry_run, *timeout_us)
+        let time_ms = self.get_cluster_time_us() / 1000;
+        let get_class = |ClientRequest { request, .. }: &ClientRequest<W>| {
+            let (flags, is_live) = (request.flags, time_ms < request.deadline_ms);
+            let pinned_slot = (is_live || flags.is_slot_bound).then_some(request.pinned_slot);
+            (Reverse(is_live.then_some(flags.priority)), pinned_slot, flags.is_slot_bound, flags.is_dry_run)
         };
         calls.sort_by_key(|call| (get_class(call), call.request.deadline_ms));
-        let (time_ms, mut calls) = (self.get_cluster_time_us() / 1000, calls.drain(..));
+        let mut calls = calls.drain(..);
         while let [first, ..] = calls.as_slice() {
-            let first_ms = first.request.deadline_ms;
-            let last_ms = first_ms + first_ms.saturating_sub(time_ms) / REMAINING_TIME_PER_DEADLINE_SPREAD;
+            let first_ms = first.request.deadline_ms.max(time_ms);
+            let last_ms = first_ms + (first_ms - time_ms) / REMAINING_TIME_PER_DEADLINE_SPREAD;
             let fits = |call: &&_| get_class(call) == get_class(first) && call.request.deadline_ms <= last_ms;
             let member_count = calls.as_slice().iter().take(MAX_MEMBER_COUNT).take_while(fits).count();
             let origin = Origin { sender: self.shared.cluster.get_own_index(), is_ingress: true, tie_breaker: None };
@@ -86,7 +88,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     /// Makes one batch of those `requests` whose intents are new here, and passes each other to its intent. A request of a
-    /// client comes with its waiter and its timeout, which is the same for all.
+    /// client comes with its waiter and its timeout.
     pub(super) fn start_intents(
         &mut self,
         origin: Origin,
@@ -106,8 +108,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             let client = waiter.map(|(waiter, timeout_us)| self.create_request_client(&candidate, waiter, timeout_us));
             match lookup {
                 Some(Lookup::Absent) if is_member => {
+                    clients.extend(client.map(|client| Client { member_position: batch.names.len() as u8, ..client }));
+                    batch.has_expired_start = self.has_expired(candidate.request.deadline_ms);
                     batch.add_member(candidate);
-                    clients.extend(client);
                 }
                 lookup => {
                     if let Some(lookup) = lookup {
@@ -120,7 +123,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         if !batch.names.is_empty() {
             self.insert_batch(origin, batch, clients);
         }
-        for (candidate, client) in singles {
+        for (candidate, mut client) in singles {
+            if let Some((index, member_position)) = self.find_batch_for_client(&candidate.request)
+                && let Some(client) = client.take()
+            {
+                self.update_intent(index, |intent, _| intent.join_client(Client { member_position, ..client }));
+                continue;
+            }
             self.load_and_update(candidate.request.key, |intent, context| match client {
                 Some(client) => intent.handle_client_request(context, client, candidate),
                 None => intent.handle_peer_request(context, candidate, origin.is_ingress),
@@ -128,33 +137,93 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
     }
 
+    pub(super) fn has_expired(&self, deadline_ms: u64) -> bool {
+        deadline_ms.saturating_mul(1000) <= self.get_cluster_time_us()
+    }
+
+    /// Returns the batch that has the intent of a client's `request`, and its position, if the intent can stay there.
+    fn find_batch_for_client(&self, request: &Request) -> Option<(IntentIndex, u8)> {
+        let (index, batch, position) = self.find_member(request.key.to_prefix())?;
+        let Entry { header, intent } = self.intents.get(index)?;
+        let is_known = batch.open.get(position).is_some_and(|member| member.candidate.request == *request);
+        let is_expired = self.has_expired(request.deadline_ms.max(header.deadline_ms?));
+        let is_member = (batch.names[position].key, header.kind) == (request.key, IntentKind::from_request(request));
+        (is_member && intent.permits_client(is_known, is_expired)).then_some((index, position as u8))
+    }
+
     /// Returns whether this executor has had no input about the intent, and `request` acts as those of `batch` do.
     fn may_join_batch(&self, request: &Request, batch: &Batch) -> bool {
-        let (prefix, first) = (request.key.to_prefix(), batch.open.first().map(|member| &member.candidate.request));
+        let is_alike = |first: &Request| match (batch.has_expired_start, self.has_expired(request.deadline_ms)) {
+            (false, false) => (first.pinned_slot, first.flags) == (request.pinned_slot, request.flags),
+            (true, true) => IntentKind::from_request(first) == IntentKind::from_request(request),
+            _ => false,
+        };
         !request.flags.is_dry_run
-            && self.get_cluster_time_us() < request.deadline_ms.saturating_mul(1000)
-            && first.is_none_or(|first| (first.pinned_slot, first.flags) == (request.pinned_slot, request.flags))
-            && self.intents.iter_by_prefix(prefix).next().is_none()
-            && batch.names.iter().all(|name| name.key.to_prefix() != prefix)
+            && batch.open.first().is_none_or(|first| is_alike(&first.candidate.request))
+            && self.is_prefix_unused(request.key.to_prefix(), batch)
+    }
+
+    fn is_prefix_unused(&self, prefix: KeyPrefix, batch: &Batch) -> bool {
+        self.intents.iter_by_prefix(prefix).next().is_none()
+            && !batch.has_prefix(prefix)
             && !self.early_messages.has_prefix(prefix)
+    }
+
+    /// Makes one batch of the unknown intents among `item_indexes` of a peer's `members`, and removes their items. Returns its
+    /// index and its first item, which the caller must deliver.
+    pub(super) fn start_closing_batch(
+        &mut self,
+        members: &[(IntentKey, RefusedRequest)],
+        item_indexes: &mut SmallVec<[usize; MAX_MEMBER_COUNT]>,
+    ) -> Option<(IntentIndex, usize)> {
+        let (mut batch, mut first_item_index) = (Batch::with_capacity(0), None);
+        item_indexes.retain(|&mut item_index| {
+            let (key, request) = &members[item_index];
+            if request.pinned_slot.is_none() || !self.is_prefix_unused(key.to_prefix(), &batch) {
+                return true;
+            }
+            let lookup = self.queries.find_outcome(*key);
+            if !matches!(lookup, Lookup::Absent) {
+                self.insert_intent(*key, lookup, None);
+                return true;
+            }
+            batch.add_closing_member(*key, request.clone());
+            first_item_index.get_or_insert(item_index);
+            false
+        });
+        let (item_index, index) = (first_item_index?, self.insert_members(&batch, None));
+        self.update_voting(index, |voting, context| {
+            voting.set_refused_request(&members[item_index].1);
+            context.header.set_batch(Box::new(batch));
+        });
+        Some((index, item_index))
+    }
+
+    /// Inserts the intent that stands for `batch`, and counts its members.
+    fn insert_members(&mut self, batch: &Batch, tie_breaker: Option<TieBreaker>) -> IntentIndex {
+        let index = self.insert_intent(batch.names[0].key, Lookup::Absent, tie_breaker);
+        for name in &batch.names[1..] {
+            self.intents.insert_member(name.key, index);
+            self.shared.unfinished.total_count += 1;
+            self.shared.retries.count_intent();
+        }
+        let tokens = batch.open.iter().skip(1).filter_map(|member| member.candidate.request.token);
+        tokens.for_each(|token| self.shared.unfinished.assign_intent(token));
+        index
     }
 
     fn insert_batch(&mut self, origin: Origin, batch: Batch, clients: Vec<Client<W>>) {
         let (candidate, mut clients) = (batch.open[0].candidate.clone(), clients.into_iter());
-        let index = self.insert_intent(candidate.request.key, Lookup::Absent, origin.tie_breaker);
-        for member in &batch.open[1..] {
-            let request = &member.candidate.request;
-            self.intents.insert_member(request.key, index);
-            self.shared.unfinished.total_count += 1;
-            self.shared.retries.count_intent();
-            request.token.into_iter().for_each(|token| self.shared.unfinished.assign_intent(token));
-        }
+        let index = self.insert_members(&batch, origin.tie_breaker);
         self.update_intent(index, |intent, context| {
             context.header.set_batch(Box::new(batch));
+            // An intent with a deadline counts as known, and would not take an expired request.
+            let deadline_ms = context.header.deadline_ms.take().expect("every member has a request");
             match clients.next() {
                 Some(client) => intent.handle_client_request(context, client, candidate),
                 None => intent.handle_peer_request(context, candidate, origin.is_ingress),
             }
+            context.header.update_deadline(deadline_ms);
             clients.for_each(|client| intent.add_client(client));
         });
     }

@@ -1,7 +1,7 @@
 //! Hands requests out for their builds, and takes the results back. The shard handles other input meanwhile.
 
 use quorate_rules::{MAX_MEMBER_COUNT, MemberBinding};
-use quorate_types::{BuildError, IntentKey, Priority, Request, Slot};
+use quorate_types::{BuildError, IntentKey, Priority, RefusalReason, Request, Slot};
 use smallvec::SmallVec;
 
 use super::{Shard, SharedQueries};
@@ -22,13 +22,14 @@ pub struct BuildId {
 enum ResultClass {
     Built { expiry_slot: Slot, has_charge: bool },
     SlotUnavailable,
+    Refused(RefusalReason),
 }
 
-fn classify_result(result: &BuildResult) -> Option<ResultClass> {
-    match result {
-        Ok(built) => Some(ResultClass::Built { expiry_slot: built.expiry_slot, has_charge: !built.charge.is_empty() }),
-        Err(BuildError::SlotUnavailable) => Some(ResultClass::SlotUnavailable),
-        Err(BuildError::Refused(_)) => None,
+fn classify_result(result: &BuildResult) -> ResultClass {
+    match *result {
+        Ok(ref built) => ResultClass::Built { expiry_slot: built.expiry_slot, has_charge: !built.charge.is_empty() },
+        Err(BuildError::SlotUnavailable) => ResultClass::SlotUnavailable,
+        Err(BuildError::Refused(reason)) => ResultClass::Refused(reason),
     }
 }
 
@@ -98,7 +99,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 let (name, (id, result)) = (batch.names[position], &builds[item_index]);
                 let version = batch.open.get(position).zip(result.as_ref().ok());
                 let version = version.map(|(member, built)| member.candidate.compute_check(built));
-                let is_permitted = class.is_some() && name.binding.permits(&MemberBinding { version, claim: None });
+                let is_permitted = name.binding.permits(&MemberBinding { version, claim: None });
                 name.key == id.key && (is_permitted || batch.is_finished())
             });
             for group in &grouping.groups {

@@ -1,6 +1,6 @@
 //! Passes the peers' messages to their intents.
 
-use quorate_types::{ExecutorIndex, KeyPrefix, Outcome};
+use quorate_types::{ExecutorIndex, IntentKey, KeyPrefix, Outcome};
 use quorate_wire::{IntentTerms, KeyHead, Message};
 use smallvec::{SmallVec, smallvec};
 
@@ -8,6 +8,7 @@ use super::{Shard, SharedQueries};
 use crate::batch::Batch;
 use crate::compact::{CompactContent, CompactMessage};
 use crate::context::Context;
+use crate::intent::Intent;
 use crate::intent_index::IntentIndex;
 use crate::voting::{Candidate, Voting};
 
@@ -88,6 +89,17 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         indexes
     }
 
+    /// Applies `update` to the batch at `batch_index`, or else to the intent `key` alone.
+    fn update_target(
+        &mut self,
+        key: IntentKey,
+        batch_index: Option<IntentIndex>,
+        update: impl FnOnce(&mut Intent<W>, &mut Context),
+    ) {
+        let index = batch_index.unwrap_or_else(|| self.load_intent(key));
+        self.update_intent(index, update);
+    }
+
     /// Applies `update` unless the intent has an outcome. The message may have overtaken the request.
     fn update_with_terms(
         &mut self,
@@ -95,8 +107,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         batch_index: Option<IntentIndex>,
         update: impl FnOnce(&mut Voting, &mut Context),
     ) {
-        let index = batch_index.unwrap_or_else(|| self.load_intent(terms.key));
-        self.update_intent(index, |intent, context| {
+        self.update_target(terms.key, batch_index, |intent, context| {
             context.header.update_kind(terms.kind);
             if let Some(voting) = intent.get_voting_mut() {
                 context.header.deadline_ms.get_or_insert(terms.deadline_ms);
@@ -137,7 +148,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 }
             }
             Message::Close { terms, round_count, close, followed_slot, member_state, query } => {
-                self.load_and_update(terms.key, |intent, context| {
+                self.update_target(terms.key, batch_index, |intent, context| {
                     context.header.update_kind(terms.kind);
                     // The close of a late or settled copy does not cut short a request that others can still land.
                     context.header.deadline_ms.get_or_insert(terms.deadline_ms);
@@ -150,7 +161,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     }
                 })
             }
-            Message::Proposal { terms, proposal } => self.load_and_update(terms.key, |intent, context| {
+            Message::Proposal { terms, proposal } => self.update_target(terms.key, batch_index, |intent, context| {
                 context.header.update_kind(terms.kind);
                 context.header.deadline_ms.get_or_insert(terms.deadline_ms);
                 intent.handle_proposal(context, sender, &proposal);
@@ -188,16 +199,18 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 });
             }
             Message::Outcome { outcome, is_synced, is_ingress } => {
-                self.load_and_update(outcome.key, |intent, context| {
+                self.update_target(outcome.key, batch_index, |intent, context| {
                     intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress);
                 })
             }
-            Message::Query { key, needs_records, is_ingress, query_id } => self.load_and_update(key, |intent, _| {
-                intent.handle_query(sender, needs_records, is_ingress);
-                if let Some(voting) = intent.get_voting_mut() {
-                    voting.set_query_id(sender, query_id);
-                }
-            }),
+            Message::Query { key, needs_records, is_ingress, query_id } => {
+                self.update_target(key, batch_index, |intent, _| {
+                    intent.handle_query(sender, needs_records, is_ingress);
+                    if let Some(voting) = intent.get_voting_mut() {
+                        voting.set_query_id(sender, query_id);
+                    }
+                })
+            }
             Message::NoRecord { key, query_id, retention_watermark } => self.update_by_key(key, |intent, context| {
                 if context.header.kind.get_bound_slot().is_none_or(|slot| slot >= retention_watermark) {
                     intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);

@@ -23,6 +23,7 @@ use quorate_wire::{
 use smallvec::SmallVec;
 
 use self::landings::Receipt;
+use crate::batch::estimate_step_cost;
 use crate::build_result::BuildNumber;
 use crate::compact::EarlyMessages;
 use crate::context::{BACKLOG_AGE_US, Context, Header, SharedState};
@@ -34,13 +35,14 @@ use crate::timer::TimerWheel;
 use crate::voting::{Candidate, Voting, VotingPool};
 use crate::{Effects, PREFETCH_BATCH_COUNT, SharedQueries};
 
-/// A batch of expired intents starts its termination at most this often. A build that has waited as long is a backlog.
+/// Expired intents start their terminations at most this often. A build that has waited as long is a backlog.
 const TERMINATION_INTERVAL_US: u64 = 1_000;
-const TERMINATION_BATCH_COUNT: usize = 32;
+/// The cost of those that start together, by [`estimate_step_cost`].
+const TERMINATION_BUDGET: usize = 32;
 /// A quorum whose replies are later by more than this has a backlog too.
 const MAX_TERMINATION_EXCESS_US: u64 = 5_000;
-/// Under a backlog a batch has this size, so that expired intents cannot fill the memory.
-const BACKLOG_TERMINATION_BATCH_COUNT: usize = 2;
+/// This many intents start under a backlog, so that expired ones cannot fill the memory.
+const BACKLOG_TERMINATION_BUDGET: usize = 2;
 /// The work on this many intents takes about as long as a load from memory.
 const PREFETCH_DISTANCE: usize = 2;
 
@@ -262,10 +264,11 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         for Entry { header, intent } in entries.filter(|entry| entry.header.kind != IntentKind::DryRun) {
             let Some(voting) = intent.get_voting() else { continue };
             unfinished.extend(to_unfinished(header.get_terms(), voting));
-            for (name, member) in header.batch.iter().flat_map(|batch| batch.names.iter().zip(&batch.open).skip(1)) {
-                let (deadline_ms, mut copy) = (member.candidate.request.deadline_ms, voting.clone());
-                copy.replace_member(voting, name, member.clone());
-                unfinished.extend(to_unfinished(IntentTerms { key: name.key, kind: header.kind, deadline_ms }, &copy));
+            let Some(batch) = &header.batch else { continue };
+            for (position, name) in batch.names.iter().enumerate().skip(1) {
+                let mut copy = voting.clone();
+                copy.replace_member(voting, name, batch.copy_member(position));
+                unfinished.extend(to_unfinished(batch.get_terms(position, header.get_terms()), &copy));
             }
         }
         unfinished
@@ -294,6 +297,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             waiter,
             action_hashes: None,
             expiry_us: self.now_us + timeout_us,
+            member_position: 0,
             query_id: 0,
             denying_peers: ExecutorSet::EMPTY,
         }
@@ -376,20 +380,26 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.shared.coverage.followed_slot
     }
 
-    /// Appends the records of long-lived intents again. Afterwards no unfinished intent depends on a log record from
-    /// before the previous call.
-    pub fn start_log_epoch(&mut self) {
-        if self.shared.epoch_intent_counts[(self.shared.log_epoch as usize + 1) % 2] > 0 {
-            for index in self.intents.list_indexes() {
-                if let Some((intent, mut context)) = self.open_intent(index)
-                    && let Some(voting) = intent.get_voting_mut()
-                {
-                    voting.renew_log_record(&mut context);
-                }
+    /// Appends the records of some long-lived intents again. Returns 0 if afterwards no unfinished intent depends on a log record
+    /// from before the previous call, 1 if none does on one from before the call that preceded that, and so on.
+    pub fn start_log_epoch(&mut self) -> usize {
+        let (budget, mut renewed_count) = (self.shared.log_epochs.compute_renewal_budget(), 0);
+        while renewed_count < budget
+            && let Some((epoch, index)) = self.shared.log_epochs.pop_old_intent()
+        {
+            if let Some((intent, mut context)) = self.open_intent(index)
+                && intent.get_voting_mut().is_some_and(|voting| voting.renew_log_record(&mut context, epoch))
+            {
+                renewed_count += context.header.count_members();
             }
         }
-        self.shared.log_epoch += 1;
         self.compact_waiters();
+        self.shared.log_epochs.start_epoch()
+    }
+
+    /// Reports whether so many log records await their sync that work which only serves answers must wait.
+    pub fn set_log_backlog(&mut self, has_log_backlog: bool) {
+        self.shared.has_log_backlog = has_log_backlog;
     }
 
     /// Removes the entries of intents that have left. They would accumulate while the blocks or the state feed stall.
@@ -472,19 +482,26 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         });
     }
 
+    fn find_termination_time_us(&self) -> Option<u64> {
+        (!self.shared.termination_queue.is_empty() && !self.shared.has_log_backlog).then_some(self.next_termination_us)
+    }
+
     fn grant_termination_turns(&mut self) {
-        if self.shared.termination_queue.is_empty() || self.now_us < self.next_termination_us {
+        if self.find_termination_time_us().is_none_or(|time_us| self.now_us < time_us) {
             return;
         }
-        self.next_termination_us = self.now_us + TERMINATION_INTERVAL_US;
         // Most of a termination's work is at the peers.
         let has_backlog = self.get_build_delay_us() > TERMINATION_INTERVAL_US
             || self.shared.view.quorum_excess_us > MAX_TERMINATION_EXCESS_US;
-        for _ in 0..if has_backlog { BACKLOG_TERMINATION_BATCH_COUNT } else { TERMINATION_BATCH_COUNT } {
-            let Some(index) = self.shared.termination_queue.pop_front() else { return };
-            self.dissolve_batch(index);
+        let (budget, mut cost) = (if has_backlog { BACKLOG_TERMINATION_BUDGET } else { TERMINATION_BUDGET }, 0);
+        while cost < budget
+            && let Some(index) = self.shared.termination_queue.pop_front()
+        {
+            let member_count = self.intents.get(index).map_or(1, |entry| entry.header.count_members());
+            cost += if has_backlog { member_count } else { estimate_step_cost(member_count) };
             self.update_voting(index, |voting, _| voting.grant_termination_turn());
         }
+        self.next_termination_us = self.now_us + TERMINATION_INTERVAL_US * cost.max(budget) as u64 / budget as u64;
     }
 
     /// Returns whether the intent is in memory.
@@ -526,7 +543,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
 
     /// Returns the time at which [`Shard::advance_state`] has work without new input.
     pub fn find_next_timeout_us(&self) -> Option<u64> {
-        let termination_us = (!self.shared.termination_queue.is_empty()).then_some(self.next_termination_us);
+        let termination_us = self.find_termination_time_us();
         let query_us = self.early_messages.find_next_time_us(self.shared.get_request_grace_us());
         let report_us = self.shared.member_waits.find_report_time_us();
         [self.timers.find_next_time_us(), termination_us, query_us, report_us, self.find_receipt_time_us()]

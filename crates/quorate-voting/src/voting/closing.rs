@@ -39,7 +39,8 @@ impl Closing {
             return false;
         }
         self.leave_shard(context);
-        context.shared.closes.add_close(merged.earliest_block);
+        // Only a single intent is restored, so a batch has no earlier state.
+        context.shared.closes.add_closes(merged.earliest_block, context.header.count_members());
         (self.state, self.sequence) = (Some(merged), context.effects.log_sequence);
         true
     }
@@ -75,6 +76,14 @@ impl Closing {
         self.draft.as_ref().map(|(_, draft)| MemberState::Draft(draft.clone()))
     }
 
+    /// See [`RefusedRequest::replace_member`].
+    pub fn replace_member(&mut self, request: &RefusedRequest) {
+        self.request.replace_member(request);
+        self.state.iter_mut().for_each(|state| state.replace_member(request));
+        self.draft.iter_mut().for_each(|(_, draft)| draft.request.replace_member(request));
+    }
+
+    /// Takes one member's close out of the shard's count.
     pub fn leave_shard(&self, context: &mut Context) {
         if let Some(state) = &self.state {
             context.shared.closes.remove_close(state.earliest_block);

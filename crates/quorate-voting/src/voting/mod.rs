@@ -42,6 +42,7 @@ use super::retry_budget::Urgency;
 use super::timer::Timer;
 use crate::BuildResult;
 use crate::build_result::BuildNumber;
+use crate::log_epochs::LogEpoch;
 
 /// How long after its deadline an intent is advanced if a peer has reported its landing.
 const LANDED_DEADLINE_DELAY_US: u64 = 600_000;
@@ -104,8 +105,7 @@ impl Voting {
         self.is_ingress = true;
         if context.now_us >= context.to_monotonic_us(candidate.request.deadline_ms) {
             if context.header.deadline_ms.is_some() {
-                let Request { pinned_slot, token, metadata, .. } = candidate.request;
-                self.records.merge_refused_request(&RefusedRequest { pinned_slot: Some(pinned_slot), token, metadata });
+                self.records.merge_refused_request(&RefusedRequest::from_request(&candidate.request));
                 return false;
             }
             self.arrival_reason = Some(RefusalReason::WindowPassed);
@@ -230,8 +230,8 @@ impl Voting {
         }
     }
 
-    pub fn renew_log_record(&mut self, context: &mut Context) {
-        self.records.renew_log_record(context, &self.candidates);
+    pub fn renew_log_record(&mut self, context: &mut Context, epoch: LogEpoch) -> bool {
+        self.records.renew_log_record(context, &self.candidates, epoch)
     }
 
     /// Takes the intent out of the shard's counts, before it finishes or leaves memory.
@@ -352,6 +352,10 @@ impl Voting {
 
     /// Takes every step that the records allow. `is_proven` says whether they prove a refusal. Returns false if this executor has no part left in the intent.
     pub fn advance_state(&mut self, context: &mut Context, has_clients: bool, is_proven: bool) -> bool {
+        // Only a step of the cluster's clock opens such a batch.
+        if context.header.batch.as_ref().is_some_and(|batch| batch.has_expired_start) && context.is_open() {
+            return context.try_dissolve_batch();
+        }
         if self.certificate.is_none()
             && let Some(certificate) = self.get_tally().find_certificate(&context.shared.cluster.quorums)
         {

@@ -1,6 +1,6 @@
 //! Takes a refusal from its proof to the acceptance by every member.
 
-use quorate_rules::{MemberState, MemberStates, Proposal, ProverStep, RefusalValue, ViewId};
+use quorate_rules::{MemberState, MemberStates, Proposal, ProverStep, RefusalValue, RefusedRequest, ViewId};
 use quorate_types::{ExecutorIndex, ExecutorSet};
 use quorate_wire::Message;
 
@@ -45,6 +45,17 @@ impl Prover {
     /// Notes that `peers` have been asked for their closes after the deadline, so that their replies are expected.
     pub fn expect_closes(&mut self, peers: ExecutorSet) {
         self.asked |= peers;
+    }
+
+    /// See [`RefusedRequest::replace_member`].
+    pub fn replace_member(&mut self, request: &RefusedRequest) {
+        self.states.replace_member(request);
+        self.proposal.iter_mut().for_each(|proposal| proposal.value.request.replace_member(request));
+    }
+
+    /// Counts the wait of a copy beside that of its original.
+    pub fn join_waits(&self, context: &mut Context) {
+        context.shared.member_waits.replace_wait(&mut MemberWait::default(), self.wait);
     }
 
     pub fn end_wait(&mut self, context: &mut Context) {

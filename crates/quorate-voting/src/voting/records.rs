@@ -12,6 +12,7 @@ use super::candidates::Candidates;
 use super::closing::Closing;
 use crate::Event;
 use crate::context::Context;
+use crate::log_epochs::LogEpoch;
 
 #[derive(Clone, Default)]
 pub struct Records {
@@ -24,7 +25,7 @@ pub struct Records {
     logged_reservations: (LogSequence, u32),
     has_own_record: bool,
     /// The log epoch of this executor's newest log record of the intent.
-    log_epoch: Option<u64>,
+    log_epoch: Option<LogEpoch>,
     /// The sequence of the first such record.
     first_sequence: Option<LogSequence>,
     closing: Option<Box<Closing>>,
@@ -167,10 +168,14 @@ impl Records {
             self.merge_refusal_state(context, candidates, &RefusalState { earliest_block, request, accepted: None });
         }
         self.logged_reservations = (context.effects.log_sequence, self.reservations.get_total_count());
-        self.leave_log_epoch(context);
         self.first_sequence.get_or_insert(context.effects.log_sequence);
-        self.log_epoch = Some(context.shared.log_epoch);
-        context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
+        let epoch = context.shared.log_epochs.get_present_epoch();
+        if self.log_epoch != Some(epoch) {
+            self.leave_log_epoch(context);
+            self.log_epoch = Some(epoch);
+            self.join_log_epoch(context);
+        }
+        context.shared.log_epochs.count_records(context.header.count_members());
         context.append_log(LogRecord::Intent {
             terms: context.header.get_terms(),
             requests: candidates.list_summaries(record.find_last_vote(context.shared.cluster.get_own_index())),
@@ -184,6 +189,9 @@ impl Records {
     fn merge_refusal_state(&mut self, context: &mut Context, candidates: &Candidates, state: &RefusalState) -> bool {
         if !self.is_closed() {
             context.shared.unfinished.unassign_intent(candidates.get_token());
+            for member in context.header.batch.iter().flat_map(|batch| batch.open.iter().skip(1)) {
+                context.shared.unfinished.unassign_intent(member.candidate.request.token);
+            }
         }
         self.closing.get_or_insert_default().merge_state(context, state)
     }
@@ -204,9 +212,19 @@ impl Records {
         self.unsynced.replace_version(version);
     }
 
+    /// Returns whether the state can name a refused request.
+    pub fn is_closing(&self) -> bool {
+        self.closing.is_some()
+    }
+
+    /// See [`RefusedRequest::replace_member`].
+    pub fn replace_refused_request(&mut self, request: &RefusedRequest) {
+        self.closing.iter_mut().for_each(|closing| closing.replace_member(request));
+    }
+
     /// Counts a copy in the log epoch of its original.
     pub fn join_log_epoch(&self, context: &mut Context) {
-        self.log_epoch.into_iter().for_each(|epoch| context.shared.epoch_intent_counts[epoch as usize % 2] += 1);
+        self.log_epoch.into_iter().for_each(|epoch| context.shared.log_epochs.add_intent(epoch, context.index));
     }
 
     pub fn forget_log_epoch(&mut self) {
@@ -215,15 +233,17 @@ impl Records {
 
     fn leave_log_epoch(&mut self, context: &mut Context) {
         if let Some(epoch) = self.log_epoch.take() {
-            context.shared.epoch_intent_counts[epoch as usize % 2] -= 1;
+            context.shared.log_epochs.remove_intent(epoch);
         }
     }
 
-    /// Appends this executor's record again if it is from an earlier epoch.
-    pub fn renew_log_record(&mut self, context: &mut Context, candidates: &Candidates) {
-        if self.log_epoch.is_some_and(|epoch| epoch < context.shared.log_epoch) {
+    /// Appends this executor's record again if its newest is from `epoch`. Returns whether it is.
+    pub fn renew_log_record(&mut self, context: &mut Context, candidates: &Candidates, epoch: LogEpoch) -> bool {
+        let is_due = self.log_epoch == Some(epoch);
+        if is_due {
             self.append_record(context, candidates, self.get_own_record(context.shared.cluster.get_own_index()));
         }
+        is_due
     }
 
     /// Logs the requests of an intent that has no log record, and can get no vote yet. A restart then does not forget

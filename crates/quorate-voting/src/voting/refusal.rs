@@ -77,7 +77,7 @@ impl Voting {
             let is_due = self.termination.poll_takeover(context, &self.candidates, &self.records);
             // If nobody could build a request, only its holders know that the intent was accepted.
             if is_due && !self.records.has_own_record() && !has_clients && self.candidates.as_slice().is_empty() {
-                return false;
+                return context.try_dissolve_batch();
             }
             is_due
         };

@@ -7,11 +7,15 @@ use crate::context::Context;
 
 /// Behind this many terminations an expired request is not forwarded, because its holders would start further ones.
 const MAX_TERMINATION_BACKLOG_COUNT: usize = 64;
+/// A batch of this many expired requests shows a backlog too.
+const MIN_BACKLOG_MEMBER_COUNT: usize = 8;
 
 /// Gives a request that has expired on its arrival to the nearest quorum, which records the refusal if this executor fails
 /// before its close is synced. Its send does not wait for a disk.
 pub fn forward_expired_request(context: &mut Context, request: &Request) {
-    if !request.flags.is_dry_run && context.shared.termination_queue.len() < MAX_TERMINATION_BACKLOG_COUNT {
+    let has_backlog = context.shared.termination_queue.len() >= MAX_TERMINATION_BACKLOG_COUNT
+        || context.header.count_members() >= MIN_BACKLOG_MEMBER_COUNT;
+    if !request.flags.is_dry_run && !has_backlog {
         let cluster = &context.shared.cluster;
         let receivers = cluster.iter_nearest_peers(context.get_reachable_peers()).take(cluster.get_quorum_size() - 1);
         context.send_message(receivers.collect(), Message::Request { request: request.clone(), is_ingress: false });

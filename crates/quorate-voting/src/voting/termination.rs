@@ -8,7 +8,7 @@
 //!
 //! After an outage that queue takes seconds. A takeover would repeat its work at every executor, so it waits while peers make progress.
 
-use quorate_rules::{MemberState, RefusalValue, ViewId};
+use quorate_rules::{MemberState, RefusalValue, RefusedRequest, ViewId};
 use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
 
 use super::candidates::Candidates;
@@ -54,6 +54,10 @@ pub struct Termination {
 impl Termination {
     pub fn has_started(&self) -> bool {
         self.step != Step::Passive
+    }
+
+    pub fn has_prover(&self) -> bool {
+        self.prover.is_some()
     }
 
     pub fn is_proven_by_peer(&self) -> bool {
@@ -107,8 +111,14 @@ impl Termination {
         }
     }
 
-    /// Gives a copy a turn of its own if its original waits for one.
+    /// See [`RefusedRequest::replace_member`].
+    pub fn replace_member(&mut self, request: &RefusedRequest) {
+        self.prover.iter_mut().for_each(|prover| prover.replace_member(request));
+    }
+
+    /// Gives a copy a turn and a wait of its own if its original has those.
     pub fn join_queue(&self, context: &mut Context) {
+        self.prover.iter().for_each(|prover| prover.join_waits(context));
         if self.step == Step::Queued {
             context.shared.termination_queue.push_back(context.index);
         }

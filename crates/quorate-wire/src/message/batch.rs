@@ -1,10 +1,10 @@
 //! Messages about several intents. Each only abbreviates one [`Message`] per member, and expands without any state.
 
-use quorate_rules::{ClaimNumber, IntentKind, MAX_MEMBER_COUNT, MemberBinding, MemberSet};
+use quorate_rules::{ClaimNumber, IntentKind, MAX_MEMBER_COUNT, MemberBinding, MemberSet, RefusedRequest};
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Request};
 use serde::{Deserialize, Serialize};
 
-use super::{IntentTerms, KeyHead, LandingReport, Message, RequestTag};
+use super::{IntentTerms, KeyHead, LandingReport, Message, RefusalStep, RequestTag};
 use crate::{Claim, DecodeError, VoteCheck, check_range};
 
 /// Orders the executors that are otherwise equal. The members of a batch share that of the first, also after a split.
@@ -62,6 +62,19 @@ pub enum BatchMessage {
         is_scarce: bool,
         members: Vec<IntentKey>,
     },
+    /// Closes, proposals or refusals. `deadline_ms` is the latest of those that the sender acts on.
+    RefusalSteps {
+        kind: IntentKind,
+        deadline_ms: u64,
+        step: Box<RefusalStep>,
+        members: Vec<(IntentKey, RefusedRequest)>,
+    },
+    Queries {
+        needs_records: bool,
+        is_ingress: bool,
+        query_id: u32,
+        members: Vec<IntentKey>,
+    },
 }
 
 impl BatchMessage {
@@ -73,7 +86,8 @@ impl BatchMessage {
             Self::SendNotices { members } => members.len(),
             Self::OutcomeAcknowledgements { members } => members.len(),
             Self::Claims { members, .. } => members.len(),
-            Self::NoClaims { members, .. } => members.len(),
+            Self::NoClaims { members, .. } | Self::Queries { members, .. } => members.len(),
+            Self::RefusalSteps { members, .. } => members.len(),
         }
     }
 
@@ -85,7 +99,8 @@ impl BatchMessage {
             Self::SendNotices { members } => members[position],
             Self::OutcomeAcknowledgements { members } => members[position].0,
             Self::Claims { members, .. } => members[position].0.to_prefix(),
-            Self::NoClaims { members, .. } => members[position].to_prefix(),
+            Self::NoClaims { members, .. } | Self::Queries { members, .. } => members[position].to_prefix(),
+            Self::RefusalSteps { members, .. } => members[position].0.to_prefix(),
         }
     }
 
@@ -98,7 +113,9 @@ impl BatchMessage {
             Self::Requests { .. }
             | Self::SendNotices { .. }
             | Self::OutcomeAcknowledgements { .. }
-            | Self::NoClaims { .. } => return MemberBinding::UNBOUND,
+            | Self::NoClaims { .. }
+            | Self::RefusalSteps { .. }
+            | Self::Queries { .. } => return MemberBinding::UNBOUND,
         };
         MemberBinding { version: Some(version), claim }
     }
@@ -128,6 +145,23 @@ impl BatchMessage {
             Self::NoClaims { kind, deadline_ms, is_scarce, ref members } => {
                 Message::NoClaim { terms: IntentTerms { key: members[position], kind, deadline_ms }, is_scarce }
             }
+            Self::RefusalSteps { kind, deadline_ms, ref step, ref members } => {
+                let (key, ref request) = members[position];
+                step.to_message(IntentTerms { key, kind, deadline_ms }, request)
+            }
+            Self::Queries { needs_records, is_ingress, query_id, ref members } => {
+                Message::Query { key: members[position], needs_records, is_ingress, query_id }
+            }
+        }
+    }
+
+    /// Returns the deadline of a message that only serves answers once that has passed.
+    pub fn find_deadline_ms(&self) -> Option<u64> {
+        match *self {
+            Self::Requests { ref members, .. } => members.iter().map(|request| request.deadline_ms).max(),
+            Self::RefusalSteps { deadline_ms, .. } => Some(deadline_ms),
+            Self::Queries { needs_records: false, .. } => Some(0),
+            _ => None,
         }
     }
 
@@ -160,6 +194,12 @@ impl BatchMessage {
             }
             Self::NoClaims { kind, deadline_ms, is_scarce, ref mut members } => {
                 Self::NoClaims { kind, deadline_ms, is_scarce, members: moved.extract_elements(members) }
+            }
+            Self::RefusalSteps { kind, deadline_ms, ref step, ref mut members } => {
+                Self::RefusalSteps { kind, deadline_ms, step: step.clone(), members: moved.extract_elements(members) }
+            }
+            Self::Queries { needs_records, is_ingress, query_id, ref mut members } => {
+                Self::Queries { needs_records, is_ingress, query_id, members: moved.extract_elements(members) }
             }
         }
     }

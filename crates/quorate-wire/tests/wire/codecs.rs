@@ -4,8 +4,8 @@ use quorate_types::{
     ActionHash, CapId, ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason, Request, Signature,
 };
 use quorate_wire::{
-    BatchMessage, Claim, ClaimedRange, DecodeError, Frame, HeaderCodec, IntentTerms, LogRecord, Message, VoteCheck,
-    decode_frame,
+    BatchMessage, Claim, ClaimedRange, DecodeError, Frame, HeaderCodec, IntentTerms, LogRecord, Message, RefusalStep,
+    VoteCheck, decode_frame,
 };
 
 use crate::golden_vectors::{encode_frame, list_frames};
@@ -180,4 +180,22 @@ fn number_of_a_batch_differs_if_any_member_gets_other_units() {
     let numbers =
         [([1, 2], 0), ([2, 1], 0), ([1, 2], 1)].map(|(lengths, first_check)| compute_number(lengths, first_check));
     assert_eq!(std::collections::BTreeSet::from(numbers).len(), 3);
+}
+
+#[test]
+fn every_step_of_a_refusal_expands_to_the_message_that_it_abbreviates() {
+    let mut step_count = 0;
+    for message in
+        list_frames().into_iter().filter_map(|frame| if let Frame::Message(inner) = frame { Some(inner) } else { None })
+    {
+        let Some((step, terms, request)) = RefusalStep::split_message(&message) else { continue };
+        let (IntentTerms { key, kind, deadline_ms }, step) = (terms, Box::new(step));
+        let batch =
+            BatchMessage::RefusalSteps { kind, deadline_ms, step, members: vec![(key, request.unwrap_or_default())] };
+        assert_eq!(batch.expand_message(0), message);
+        let frame = Frame::Message(Message::Batch(batch));
+        assert_eq!(decode_frame(&mut &encode_frame(&frame)[..], 5), Ok(frame));
+        step_count += 1;
+    }
+    assert!(step_count >= 2, "step_count={step_count}");
 }

@@ -140,6 +140,7 @@ fn draw_settings(seed: u64, random: &mut ChaCha8Rng) -> Settings {
     settings.deferred_lookup_fraction = choose(random, &[0.0, 0.05, 0.5]);
     settings.retention_slots = random.random_bool(0.3).then(|| settings.lifetime_slots + random.random_range(1..=6));
     settings.min_history_count = (seed % 5 < 2).then_some(2);
+    settings.log_backlog_count = (seed % 13 < 3).then_some(3);
     settings.min_gap_count = (seed % 11 < 8).then_some(0);
     settings.has_retention_grace = !seed.is_multiple_of(NO_GRACE_SEED_PERIOD);
     settings.preemption_fraction = choose(random, &[0.0, 0.1, 0.5]);

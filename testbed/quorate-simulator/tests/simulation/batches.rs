@@ -156,6 +156,94 @@ fn executor_that_stops_during_the_sync_of_a_batch_sends_no_vote() {
     finish_run(&mut world);
 }
 
+/// Expects each of `calls` to get a refusal with its own request, which every executor stores.
+fn assert_own_refusals(world: &mut World, calls: [CallId; 6]) {
+    for (call, intent_number) in calls.into_iter().zip(MEMBER_NUMBERS) {
+        let (outcome, request) = (await_outcome(world, call), &world.get_history().intents[&call.key].calls[0].request);
+        assert_eq!((outcome.key, outcome.get_signature()), (call.key, None));
+        assert_eq!(outcome.details.metadata.get_intent_id(), Some(&*intent_number.to_string()));
+        assert_eq!((outcome.details.token, outcome.pinned_slot), (request.token, Some(request.pinned_slot)));
+        assert!(world.wait_until(TIMEOUT_US, |world| ALL.iter().all(|&at| world.list_outcomes(at).contains(&outcome))));
+    }
+}
+
+/// A question and four replies in each of two phases, the outcome, and the early closes of the builds.
+const MAX_REFUSAL_MESSAGE_COUNT: u64 = 2 * 5 + 1 + 5;
+
+#[test]
+fn batch_is_refused_with_the_messages_of_one_intent_even_if_its_bots_resend() {
+    for (action, is_lost_at_peers) in
+        [(ActionKind::Liquidation, false), (ActionKind::Liquidation, true), (ActionKind::HealthyLiquidation, false)]
+    {
+        let mut world = start_world(create_batch_settings());
+        world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+        let loss = drop_messages(&mut world, &[A], if is_lost_at_peers { &[D, E] } else { &[] });
+        let calls = fire_batch(&mut world, A, |trigger| Trigger { action, ..trigger });
+        world.run_for(20 * MS);
+        world.undo_fault(loss);
+        world.run_for(400 * MS);
+        let resend = world.fire_trigger(&Trigger { intent_number: 4, window_ms: 0, ..create_trigger(A) });
+        assert_own_refusals(&mut world, calls);
+        assert_eq!(await_outcome(&mut world, resend), await_outcome(&mut world, calls[3]));
+        let message_count = world.get_history().work.refusal_message_count;
+        assert!(message_count <= MAX_REFUSAL_MESSAGE_COUNT, "action={action:?} message_count={message_count}");
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn expired_requests_with_different_pins_are_refused_as_one_batch() {
+    let mut world = start_world(create_batch_settings());
+    world.run_for(3 * SECOND);
+    let calls = fire_batch(&mut world, A, |trigger| Trigger {
+        window_ms: 0,
+        pin: Pin::Default(-((trigger.intent_number % 3) as i64) - 1),
+        ..trigger
+    });
+    assert_own_refusals(&mut world, calls);
+    let message_count = world.get_history().work.refusal_message_count;
+    assert!(message_count <= MAX_REFUSAL_MESSAGE_COUNT, "message_count={message_count}");
+    finish_run(&mut world);
+}
+
+#[test]
+fn member_that_a_peer_knows_by_another_request_gets_one_refusal_everywhere() {
+    for rival_number in [1, 4] {
+        let mut world = start_world(create_batch_settings());
+        world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+        // The request of the first executor is that of the refusal.
+        let losses = [drop_messages(&mut world, &[A], &ALL), drop_messages(&mut world, &ALL, &[A])];
+        let token = Some(TokenId::from_name("rival"));
+        let rival = world.fire_trigger(&Trigger { intent_number: rival_number, token, ..create_trigger(A) });
+        let calls = fire_batch(&mut world, B, |trigger| trigger);
+        world.run_for(350 * MS);
+        losses.into_iter().for_each(|loss| world.undo_fault(loss));
+        let outcomes = calls.map(|call| await_outcome(&mut world, call));
+        assert_eq!(await_outcome(&mut world, rival), outcomes[rival_number as usize - 1]);
+        for (outcome, number) in outcomes.iter().zip(MEMBER_NUMBERS) {
+            assert_eq!(outcome.details.token == token, number == rival_number, "number={number}");
+        }
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_refused_batch_keeps_one_value_for_each_member() {
+    for (delay_ms, targets) in (0..32).flat_map(|delay_ms| [(delay_ms, &[A][..]), (delay_ms, &[B]), (delay_ms, &ALL)]) {
+        let mut world = start_world(create_batch_settings());
+        let adapt = |trigger| Trigger { window_ms: 0, ..trigger };
+        let calls = fire_batch(&mut world, A, adapt);
+        world.run_for(delay_ms * MS);
+        let fault = world.apply_fault(FaultKind::PowerLoss.with_targets(targets.iter().copied()));
+        world.undo_fault(fault);
+        finish_run(&mut world);
+        for call in calls {
+            let refusals = &world.get_history().intents[&call.key].stored_refusals;
+            assert_eq!(refusals.len(), 1, "delay_ms={delay_ms} targets={targets:?}");
+        }
+    }
+}
+
 #[test]
 fn higher_priority_is_built_first() {
     let mut world = start_world(create_batch_settings());

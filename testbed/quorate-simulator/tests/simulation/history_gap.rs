@@ -178,5 +178,27 @@ fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {
 /// The other two voters lose their disks, and the peers know the landing from its block alone.
 #[test]
 fn restarted_voter_adds_its_request_to_a_landing_in_its_gap() {
-    check_seed(880);
+    let settings = Settings { executors_without_audit: to_set(&[D, E]), ..create_settings() };
+    let mut world = start_world(Settings { min_history_count: Some(100), min_gap_count: Some(100), ..settings });
+    let faults = [
+        drop_messages(&mut world, &[A, B, C], &[D, E]),
+        world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL)),
+    ];
+    world.fire_trigger(&Trigger { is_abandoned: true, ..create_trigger(A) });
+    assert!(world.wait_until(TIMEOUT_US, |world| count_landings(world) == 1));
+    let kill = kill_executors(&mut world, &[A]);
+    world.run_for(2 * SECOND);
+    faults.into_iter().for_each(|fault| world.undo_fault(fault));
+    (1..200).for_each(|intent_number| land_intent(&mut world, B, intent_number));
+    refuse_intent(&mut world, B, NEW_NUMBER);
+    world.run_for(15 * SECOND);
+    let find_landing = |world: &World, index| world.list_outcomes(index).into_iter().find(|each| each.key == get_key());
+    assert_eq!([D, E].map(|index| find_landing(&world, index).unwrap().action_hash), [None; 2]);
+    world.apply_fault(FaultKind::Wipe.with_targets([B, C]));
+    world.undo_fault(kill);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_executors_with_gap().contains(A)));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_executors_with_gap().is_empty()));
+    assert!(find_landing(&world, A).unwrap().action_hash.is_some());
+    fill_gaps(&mut world);
+    assert_eq!(get_intent(&world).foreign_at, to_set(&[]));
 }

@@ -1,6 +1,7 @@
 //! Scripted and seeded runs of the simulation. Executors are named A to E, and versions x and y.
 
 mod answers;
+mod backlog;
 mod bare_quorum;
 mod batches;
 mod bookkeeping;
