@@ -114,6 +114,11 @@ impl SharedState {
         }
     }
 
+    /// Returns the peers whose bytes have recently differed from this executor's.
+    pub fn get_divergent_peers(&self, now_us: u64) -> ExecutorSet {
+        self.cluster.peers.filter(|peer| now_us < self.mismatch_until_us[peer])
+    }
+
     /// Returns how long a message may precede the request that it refers to.
     pub fn get_request_grace_us(&self) -> u64 {
         REQUEST_GRACE_US + self.view.quorum_excess_us / 2
@@ -126,7 +131,7 @@ pub(super) struct Header {
     pub kind: IntentKind,
     /// The members for which the intent stands, if it stands for more than itself.
     pub batch: Option<Box<Batch>>,
-    tie_breaker: TieBreaker,
+    pub tie_breaker: TieBreaker,
     /// The earliest deadline known. `None` if only a query or an outcome has named the intent.
     pub deadline_ms: Option<u64>,
     pub timers: Timers,
@@ -190,7 +195,7 @@ impl Header {
     }
 
     /// Orders executors that are otherwise equal, differently for each intent or batch.
-    pub fn get_tie_order(&self, index: ExecutorIndex) -> (u8, ExecutorIndex) {
+    pub fn get_tie_order(&self, index: ExecutorIndex) -> (bool, u8, ExecutorIndex) {
         self.tie_breaker.get_order(index)
     }
 
@@ -312,9 +317,8 @@ impl Context<'_> {
         peers.iter().for_each(|peer| self.shared.mismatch_until_us[peer] = self.now_us + MISMATCH_HOLD_US);
     }
 
-    /// Returns the peers whose bytes have recently differed from this executor's.
     pub fn get_divergent_peers(&self) -> ExecutorSet {
-        self.shared.cluster.peers.filter(|peer| self.now_us < self.shared.mismatch_until_us[peer])
+        self.shared.get_divergent_peers(self.now_us)
     }
 
     /// Notes that a record of `peer` names other bytes for a request that this executor has built.

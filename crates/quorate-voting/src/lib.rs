@@ -7,6 +7,7 @@
 mod batch;
 mod build_queue;
 mod build_result;
+mod build_shares;
 mod candidate;
 mod compact;
 mod confirmed;

@@ -212,9 +212,24 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         index
     }
 
+    /// The request of a single intent has no room for the builders.
+    fn choose_tie_breaker(&self, batch: &Batch) -> TieBreaker {
+        let (mut tie_breaker, view) = (TieBreaker::from_key(batch.names[0].key), &self.shared.view);
+        if batch.names.len() > 1 && self.shared.build_queue.is_deferring(self.now_us) {
+            let impaired =
+                view.suspected | view.lagging | view.unable_to_submit | self.shared.get_divergent_peers(self.now_us);
+            tie_breaker.builders = self.build_shares.choose_builders(&self.shared.cluster, impaired);
+        }
+        tie_breaker
+    }
+
     fn insert_batch(&mut self, origin: Origin, batch: Batch, clients: Vec<Client<W>>) {
         let (candidate, mut clients) = (batch.open[0].candidate.clone(), clients.into_iter());
-        let index = self.insert_members(&batch, origin.tie_breaker);
+        let tie_breaker = origin.tie_breaker.unwrap_or_else(|| self.choose_tie_breaker(&batch));
+        if origin.is_ingress && !batch.has_expired_start {
+            self.build_shares.count_batch(&self.shared.cluster, origin.sender, tie_breaker, batch.names.len());
+        }
+        let index = self.insert_members(&batch, Some(tie_breaker));
         self.update_intent(index, |intent, context| {
             context.header.set_batch(Box::new(batch));
             // An intent with a deadline counts as known, and would not take an expired request.

@@ -25,6 +25,7 @@ use smallvec::SmallVec;
 use self::landings::Receipt;
 use crate::batch::estimate_step_cost;
 use crate::build_result::BuildNumber;
+use crate::build_shares::BuildShares;
 use crate::compact::EarlyMessages;
 use crate::context::{BACKLOG_AGE_US, Context, Header, SharedState};
 use crate::intent::{Client, Intent};
@@ -57,6 +58,7 @@ pub struct Shard<W, Q> {
     timers: TimerWheel,
     voting_pool: VotingPool,
     early_messages: EarlyMessages,
+    build_shares: BuildShares,
     /// Those that have not been applied yet.
     receipts: Vec<Receipt>,
     /// The newest block passed to [`Shard::handle_block`].
@@ -81,6 +83,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             timers: TimerWheel::new(),
             voting_pool: VotingPool::default(),
             early_messages: EarlyMessages::default(),
+            build_shares: BuildShares::default(),
             receipts: Vec::new(),
             received_block: BlockTime::default(),
             block_received_us: 0,

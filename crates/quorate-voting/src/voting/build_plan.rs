@@ -109,7 +109,8 @@ fn choose_build_role(context: &Context, candidates: &Candidates) -> BuildRole {
     }
 }
 
-/// Returns whether a quorum of healthy peers is nearer to `ingress` than this executor.
+/// Returns whether a quorum of healthy peers precedes this executor: the builders that `ingress` has chosen, and then
+/// the nearest to it.
 ///
 /// An executor with a backlog replaces only the `failed` peers, and not the `suspects`, which may be as slow as it is.
 /// Two such executors would otherwise each add the other's builds to its own.
@@ -118,7 +119,9 @@ fn has_nearer_quorum(context: &Context, ingress: ExecutorIndex, suspects: Execut
     let has_backlog = context.shared.build_queue.get_backlog_us(context.now_us) > CONGESTION_DELAY_US;
     let replaced = if has_backlog { failed } else { failed | suspects };
     let unavailable = replaced | view.lagging | context.get_divergent_peers();
-    let get_order = |index| (cluster.get_delay_us(ingress, index), context.header.get_tie_order(index));
+    let builders = context.header.tie_breaker.builders;
+    let get_order =
+        |index| (!builders.contains(index), cluster.get_delay_us(ingress, index), context.header.get_tie_order(index));
     let own_order = get_order(cluster.get_own_index());
     (cluster.peers - unavailable).filter(|peer| get_order(peer) < own_order).len() >= cluster.get_quorum_size()
 }

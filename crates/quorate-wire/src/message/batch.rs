@@ -1,7 +1,7 @@
 //! Messages about several intents. Each only abbreviates one [`Message`] per member, and expands without any state.
 
 use quorate_rules::{ClaimNumber, IntentKind, MAX_MEMBER_COUNT, MemberBinding, MemberSet, RefusedRequest};
-use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Request};
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, MAX_EXECUTOR_COUNT, Request};
 use serde::{Deserialize, Serialize};
 
 use super::{IntentTerms, KeyHead, LandingReport, Message, RefusalStep, RequestTag};
@@ -9,16 +9,21 @@ use crate::{Claim, DecodeError, VoteCheck, check_range};
 
 /// Orders the executors that are otherwise equal. The members of a batch share that of the first, also after a split.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TieBreaker([u8; 8]);
+pub struct TieBreaker {
+    ranks: [u8; MAX_EXECUTOR_COUNT],
+    /// The quorum that the ingress has chosen to build under a backlog. If it is empty, the nearest one does.
+    pub builders: ExecutorSet,
+}
 
 impl TieBreaker {
     /// The key's first bytes select the shard.
     pub fn from_key(key: IntentKey) -> Self {
-        Self(*key.0.last_chunk().expect("a key has 16 bytes"))
+        Self { ranks: std::array::from_fn(|index| key.0[8 + index]), builders: ExecutorSet::EMPTY }
     }
 
-    pub fn get_order(self, index: ExecutorIndex) -> (u8, ExecutorIndex) {
-        (self.0[index], index)
+    /// The builders come first.
+    pub fn get_order(self, index: ExecutorIndex) -> (bool, u8, ExecutorIndex) {
+        (!self.builders.contains(index), self.ranks[index], index)
     }
 }
 

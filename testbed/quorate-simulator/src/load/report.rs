@@ -65,6 +65,8 @@ pub struct LoadReport {
     /// With hedges and retries.
     pub calls_per_intent: f64,
     pub signers_per_intent: f64,
+    /// The signatures of the busiest executor per intent.
+    pub max_signer_share: f64,
     /// Among the intents with a reserved claim.
     pub claims_per_intent: f64,
     /// The CPU time of all executors' shards, at full scale.
@@ -112,6 +114,7 @@ impl LoadReport {
             missed_times_us,
             inter_region_bytes_per_intent: history.work.inter_region_bytes / intent_count.max(1),
             calls_per_intent: history.work.call_count as f64 / intent_count as f64,
+            max_signer_share: history.work.signature_counts.into_iter().max().unwrap_or(0) as f64 / intent_count as f64,
             signers_per_intent: history.work.signature_count as f64 / intent_count as f64,
             claims_per_intent: claim_counts.iter().sum::<usize>() as f64 / claim_counts.len().max(1) as f64,
             shard_us_per_landing: history.work.shard_ns as f64 * scale / 1e3 / landed_count as f64,
@@ -164,13 +167,14 @@ impl fmt::Display for LoadReport {
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "{violation}"))?;
         write!(
             formatter,
-            "{} worst_p99_ms={}\nper intent: inter_region_bytes={} ledger_copies={:.2} calls={:.2} signers={:.2} claims={:.2}; shard_us_per_landing={:.0} violation_count={}",
+            "{} worst_p99_ms={}\nper intent: inter_region_bytes={} ledger_copies={:.2} calls={:.2} signers={:.2} max_signer_share={:.2} claims={:.2}; shard_us_per_landing={:.0} violation_count={}",
             self.sum_figures(),
             self.find_worst_p99_us() / MS,
             self.inter_region_bytes_per_intent,
             self.ledger_copies_per_intent,
             self.calls_per_intent,
             self.signers_per_intent,
+            self.max_signer_share,
             self.claims_per_intent,
             self.shard_us_per_landing,
             self.violations.len()

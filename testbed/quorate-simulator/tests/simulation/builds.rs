@@ -89,3 +89,14 @@ fn only_the_result_of_the_running_attempt_leads_to_a_vote() {
         assert_eq!(shard.effects.log_records.iter().filter(is_vote).count(), expected_vote_count);
     }
 }
+
+#[test]
+fn backlog_divides_the_builds_between_the_two_regions_with_two_executors() {
+    let report = run_timeline(
+        "global",
+        2,
+        "regions = { us-east = 0.5, eu-central = 0.3, ap-northeast = 0.2 }\n[[phase]]\nrate = 95000",
+    );
+    // Each executor in us-east is in the nearest quorum of 85% of the intents. The four can share them at 70% each.
+    assert!(report.max_signer_share < 0.78 && report.sum_figures().get_missed_count() == 0, "{report}");
+}
