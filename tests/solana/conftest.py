@@ -5,6 +5,8 @@ Alpenglow with 200 ms slots is the main configuration. A test with the mark `tow
 
 import os
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
+from pathlib import Path
 
 import pytest
 from solana_helpers import SOL, Cluster, run_dev_cluster
@@ -31,10 +33,17 @@ def watched_account() -> Pubkey:
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "tower: also runs under Tower")
+    config.addinivalue_line("markers", "streams: runs on a validator with the Geyser plugin")
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items[:] = [item for item in items if "[tower" not in item.name or item.get_closest_marker("tower")]
+
+
+def run_small_cluster(directory: Path, consensus: str, argument: str) -> AbstractContextManager[Cluster]:
+    (directory / "small.toml").write_text(TOPOLOGY)
+    arguments = [f"--topology={directory}/small.toml", argument, *CONSENSUS_ARGUMENTS[consensus]]
+    return run_dev_cluster(directory, os.environ["SOLANA_TEST_VALIDATOR"], *arguments)
 
 
 @pytest.fixture(scope="session", params=list(CONSENSUS_ARGUMENTS))
@@ -42,10 +51,13 @@ def cluster(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory, watched_account: Pubkey
 ) -> Iterator[Cluster]:
     directory = tmp_path_factory.mktemp(request.param)
-    (directory / "small.toml").write_text(TOPOLOGY)
-    arguments = [f"--topology={directory}/small.toml", f"--watch-account={watched_account}"]
-    arguments += CONSENSUS_ARGUMENTS[request.param]
-    with run_dev_cluster(directory, os.environ["SOLANA_TEST_VALIDATOR"], *arguments) as cluster:
+    with run_small_cluster(directory, request.param, f"--watch-account={watched_account}") as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=list(CONSENSUS_ARGUMENTS))
+def streaming_cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    with run_small_cluster(tmp_path, request.param, f"--geyser-plugin={os.environ['SOLANA_GEYSER_PLUGIN']}") as cluster:
         yield cluster
 
 

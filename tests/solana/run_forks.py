@@ -4,6 +4,9 @@ Each executor has a validator of its own. It needs about 8 cores, so CI does not
 
     tests/solana/local-cluster/install PREFIX
     scripts/run-isolated .venv/bin/python tests/solana/run_forks.py PREFIX/bin/local-cluster alpenglow
+
+With --geyser-plugin the executors stream from their validators, and the example keeper runs too. That needs
+QUORATE_BINARY=target/debug/custom-strategy.
 """
 
 import argparse
@@ -20,9 +23,11 @@ from pathlib import Path
 
 from solana_helpers import Cluster, Node, check_network_isolation, send_request, wait_until
 from solders.keypair import Keypair
+from token_book import Book, Keepers
 from transfer_load import TransferLoad
 
 NODE_COUNT = 5
+FIRST_GEYSER_PORT = 7500
 
 
 @contextlib.contextmanager
@@ -34,11 +39,14 @@ def run_process(command: list[object], **options: object) -> Iterator[subprocess
             process.kill()
 
 
-def create_deployment(binary: str, directory: Path, nodes: list[Node], fee_payer: Keypair, slot_ms: int) -> list[Path]:
+def create_deployment(
+    binary: str, directory: Path, nodes: list[Node], fee_payer: Keypair, slot_ms: int, book: Book | None
+) -> list[Path]:
     """Runs `quorate init`, and writes the description that `Cluster` reads. Returns the executors' configurations."""
     machines = [
         f'{{ address = "127.0.0.1", api_port = {7400 + 10 * index}, peer_port = {7401 + 10 * index}, '
-        f'catch_up_port = {7402 + 10 * index}, solana_rpc_url = "{node.url}" }}'
+        f'catch_up_port = {7402 + 10 * index}, solana_rpc_url = "{node.url}"'
+        + (f', solana_geyser_url = "http://127.0.0.1:{FIRST_GEYSER_PORT + index}" }}' if book else " }")
         for index, node in enumerate(nodes)
     ]
     (directory / "cluster.toml").write_text(f"""
@@ -47,6 +55,7 @@ def create_deployment(binary: str, directory: Path, nodes: list[Node], fee_payer
         rpc_url = "{nodes[0].url}"
         genesis_hash = "{nodes[0].call_method("getGenesisHash")}"
         first_block_height = {nodes[0].get_height("finalized") + 1}
+        {book.format_watch_rule() if book else ""}
         [settings]
         shard_count = 1
         slot_ms = {slot_ms}
@@ -81,13 +90,14 @@ def record_processed_slots(nodes: list[Node], slots: set[int], is_stopped: threa
         slots.update(reply["result"] for reply in replies if "result" in reply)
 
 
-def run_load(cluster: Cluster, nodes: list[Node], validators: subprocess.Popen[str]) -> None:
+def run_load(cluster: Cluster, nodes: list[Node], validators: subprocess.Popen[str], book: Book | None) -> None:
     def send_command(command: str, duration_s: float) -> None:
         print(command, file=validators.stdin, flush=True)
         time.sleep(duration_s)
 
     first_slot, processed_slots = nodes[0].call_method("getSlot", {"commitment": "processed"}), set[int]()
-    with TransferLoad(cluster, rate_per_s=20, window_ms=2000) as load:
+    deposits = book.run_deposits(sweeps_per_s=10, changes_per_s=100) if book else contextlib.nullcontext()
+    with TransferLoad(cluster, rate_per_s=20, window_ms=2000) as load, deposits:
         threading.Thread(target=record_processed_slots, args=(nodes, processed_slots, load.is_stopped)).start()
         # An isolated validator builds blocks on an old parent, and its executor sees an old chain.
         for index in [1, 2, 3, 4] * 2:
@@ -111,23 +121,36 @@ def main() -> None:
     parser.add_argument("local_cluster_binary", type=Path)
     parser.add_argument("consensus", choices=["tower", "alpenglow"])
     parser.add_argument("--slot-ms", type=int, default=200)
+    parser.add_argument("--geyser-plugin", type=Path)
     arguments = parser.parse_args()
     check_network_isolation()
     binary, fee_payer = os.environ.get("QUORATE_BINARY", "target/debug/quorate"), Keypair()
+    funder, plugin = Keypair(), arguments.geyser_plugin
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         command = [arguments.local_cluster_binary.resolve(), arguments.consensus, NODE_COUNT, arguments.slot_ms]
-        command.append(fee_payer.pubkey())
+        command += [fee_payer.pubkey(), funder.pubkey()]
+        for index in range(NODE_COUNT if plugin else 0):
+            config = {"libpath": str(plugin.resolve()), "grpc": {"address": f"127.0.0.1:{FIRST_GEYSER_PORT + index}"}}
+            (directory / f"geyser-{index}.json").write_text(json.dumps(config))
         environment = {"HOME": str(directory), "FARF_DIR": str(directory), "RUST_LOG": "off"}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         validators = stack.enter_context(run_process(command, cwd=directory, env=environment, **pipes))
         contacts = json.loads(next(line for line in validators.stdout or [] if line.startswith("[{")))
         nodes = [Node(f"http://127.0.0.1:{contact['rpc_port']}") for contact in contacts]
-        for path in create_deployment(binary, directory, nodes, fee_payer, arguments.slot_ms):
+        book = Book(nodes[0], funder, fee_payer.pubkey(), 400) if plugin else None
+        for path in create_deployment(binary, directory, nodes, fee_payer, arguments.slot_ms, book):
             stack.enter_context(run_process([binary, "executor", "--config", path]))
         cluster = Cluster(directory)
         cluster.wait_until_ready()
-        run_load(cluster, nodes, validators)
+        config, websocket_url = (
+            directory / "deployment/clients/bot/client.toml",
+            f"ws://127.0.0.1:{contacts[0]['pubsub_port']}",
+        )
+        keepers = book and stack.enter_context(Keepers(book, str(config), websocket_url, count=2))
+        run_load(cluster, nodes, validators, book)
+        if keepers:
+            print("sweeps:", dict(keepers.check_sweeps()))
 
 
 if __name__ == "__main__":

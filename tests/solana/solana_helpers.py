@@ -190,6 +190,10 @@ class Cluster:
         """Returns the URL of the executor's own node, which under `quorate dev` is a proxy."""
         return str(tomllib.loads(Path(self.executors[index]["config"]).read_text())["ledger"]["rpc_url"])
 
+    def get_websocket_url(self) -> str:
+        """A validator serves subscriptions on the port after that of its JSON-RPC."""
+        return f"ws://127.0.0.1:{int(self.node.url.rsplit(':', 1)[1].strip('/')) + 1}"
+
     def wait_until_healthy(self) -> None:
         """Ignores `disk_low`, which depends on the host."""
 

@@ -5,6 +5,7 @@
 //! | `addresses` | the portfolio, the mint to sell, the mint to buy |
 //! | `parameters` | the stop price in micro-dollars per token, as a little-endian `u64` |
 
+mod sweep;
 mod top_up;
 
 use quorate_transaction::builtin::{ASSET_REGISTRY, AssetRegistry, Portfolio, PricedAsset, Swap};
@@ -12,13 +13,15 @@ use quorate_transaction::{
     AccountMeta, Address, PinnedState, Plan, RefusalReason, SettingsError, Strategy, StrategyInput, StrategyRegistry,
 };
 
+pub use self::sweep::Sweep;
 pub use self::top_up::TopUp;
 
-/// Returns the built-in strategies, [`TopUp`] and both versions of [`StopLoss`]. A version stays registered until no bot names it.
+/// Returns the built-in strategies, [`Sweep`], [`TopUp`] and both versions of [`StopLoss`]. A version stays registered until no bot names it.
 pub fn create_registry() -> Result<StrategyRegistry, SettingsError> {
     let mut registry = StrategyRegistry::new();
     registry.register(StopLoss::V1)?;
     registry.register(StopLoss::V2)?;
+    registry.register(Sweep)?;
     registry.register(TopUp)?;
     Ok(registry)
 }

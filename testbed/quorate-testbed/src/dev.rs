@@ -41,6 +41,9 @@ pub struct Arguments {
     /// On Solana: an account that strategies may read. Repeatable.
     #[arg(long, value_name = "ADDRESS", requires = "validator_binary")]
     watch_account: Vec<PublicKey>,
+    /// On Solana: a Yellowstone gRPC plugin from which the executors stream, as `scripts/install-geyser-plugin` builds.
+    #[arg(long, value_name = "FILE", requires = "validator_binary")]
+    geyser_plugin: Option<PathBuf>,
     /// For a new cluster: the number of slots after its pin at which a transaction expires [default: 8; 32 on Solana]
     #[arg(long)]
     lifetime_slots: Option<u64>,
@@ -65,7 +68,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     options.set_group_count(arguments.group_count.or(existing_group_count).unwrap_or(1));
     if let Some(program) = arguments.validator_binary {
         anyhow::ensure!(arguments.ledger == LedgerKind::Solana, "--validator-binary needs --ledger solana");
-        options.validator = Some(ValidatorOptions { program, watched_accounts: arguments.watch_account });
+        options.validator = Some(ValidatorOptions {
+            program,
+            watched_accounts: arguments.watch_account,
+            geyser_plugin: arguments.geyser_plugin,
+        });
         let shard_count = options.settings.shard_count;
         options.settings = SolanaConfig::create_default_settings();
         options.settings.shard_count = shard_count;

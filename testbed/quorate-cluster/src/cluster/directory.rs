@@ -119,7 +119,7 @@ impl ClusterDirectory {
     fn create_cluster(&self, options: &ClusterOptions, network: &NetworkLayout) -> Result<()> {
         let mut executors = network.executors.clone();
         if let Some(validator) = &options.validator {
-            let ledger = validator.update_config(None, network.ledger_rpc_address, &options.settings);
+            let ledger = validator.update_config(None, network.get_validator_addresses(), &options.settings);
             executors.iter_mut().for_each(|executor| executor.ledger = ledger.clone());
         }
         let (first_group, other_groups) = executors.split_at(options.topology.get_executor_count());

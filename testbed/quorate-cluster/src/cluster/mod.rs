@@ -70,7 +70,7 @@ impl LocalCluster {
         ignore_missing(fs::remove_file(directory.get_description_path()))?;
         let mut network = NetworkLayout::allocate(&groups, directory.get_root(), options.seed)?;
         network.plan.dropped_submissions_path.clone_from(&options.dropped_submissions_path);
-        let start_proxies = |_| NodeProxies::start(network.ledger_rpc_address, groups.get_executor_count());
+        let start_proxies = |_| NodeProxies::start(network.get_validator_addresses(), groups.get_executor_count());
         let node_proxies = options.validator.as_ref().map(start_proxies).transpose()?;
         network.node_addresses = node_proxies.iter().flat_map(NodeProxies::list_addresses).collect();
         let configs = directory.provision_cluster(&options, &groups, &network)?;

@@ -11,6 +11,7 @@ use serde_json::json;
 use super::http::{call_method, call_method_with_parameters};
 use super::readiness::POLLING_INTERVAL;
 use super::supervisor::{Supervisor, resolve_program};
+use crate::node_proxy::NodeAddresses;
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// Slots then lead block heights, so that a program that confuses them fails here as it would on a public cluster.
@@ -26,14 +27,16 @@ pub struct ValidatorOptions {
     pub program: PathBuf,
     /// Replaces `ledger.watched_accounts`, unless it is empty.
     pub watched_accounts: Vec<PublicKey>,
+    /// The library of a Yellowstone gRPC plugin.
+    pub geyser_plugin: Option<PathBuf>,
 }
 
 impl ValidatorOptions {
-    /// Returns `existing`, or else a new table, for the validator at `rpc_address`.
+    /// Returns `existing`, or else a new table, for the validator at `addresses`.
     pub(super) fn update_config(
         &self,
         existing: Option<&SolanaConfig>,
-        rpc_address: SocketAddr,
+        addresses: NodeAddresses,
         settings: &Settings,
     ) -> LedgerConfig {
         let mut config = existing.cloned().unwrap_or_else(|| {
@@ -43,7 +46,8 @@ impl ValidatorOptions {
             config.max_requests_per_s *= speedup as u32;
             config
         });
-        config.rpc_url = format!("http://{rpc_address}");
+        config.rpc_url = format!("http://{}", addresses.rpc);
+        config.geyser_url = self.geyser_plugin.as_ref().map(|_| format!("http://{}", addresses.geyser));
         if !self.watched_accounts.is_empty() {
             config.watched_accounts.clone_from(&self.watched_accounts);
         }
@@ -70,6 +74,15 @@ impl Supervisor {
                 format!("--warp-slot={WARP_SLOT}"),
                 format!("--ticks-per-slot={}", (config.settings.slot_ms * 1000 / TICK_US).max(2)),
             ]);
+        }
+        if let Some(library) = &options.geyser_plugin {
+            let library = library.canonicalize().with_context(|| format!("geyser_plugin={}", library.display()))?;
+            let path = self.directory.get_root().join("geyser-plugin.json");
+            std::fs::write(
+                &path,
+                json!({"libpath": library, "grpc": {"address": network.geyser_address}}).to_string(),
+            )?;
+            command.arg("--geyser-plugin-config").arg(path);
         }
         command.args(&self.options.ledger_arguments).stdout(self.ledger.open_log()?);
         // With this variable the validator would report to a metrics server.

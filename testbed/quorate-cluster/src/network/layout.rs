@@ -14,6 +14,7 @@ use crate::emulator::{
     LedgerLink, PathIndex, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator, StreamLink, TrafficClass,
 };
 use crate::groups::Groups;
+use crate::node_proxy::NodeAddresses;
 
 /// The addresses in which a clone differs from its original. It shares the links to the ledger and the peer links.
 pub struct CloneAddresses {
@@ -32,8 +33,10 @@ pub struct NetworkLayout {
     /// Where the ledger itself listens.
     pub ledger: LedgerAddresses,
     pub ledger_rpc_address: SocketAddr,
+    /// Where a Solana validator's Geyser plugin listens.
+    pub geyser_address: SocketAddr,
     /// By executor number: where it reaches a Solana validator. Empty on the simulated ledger.
-    pub node_addresses: Vec<SocketAddr>,
+    pub node_addresses: Vec<NodeAddresses>,
     /// By region index and executor number: where that region's clients reach that executor.
     pub client_addresses: Vec<Vec<SocketAddr>>,
     groups: Groups,
@@ -41,6 +44,10 @@ pub struct NetworkLayout {
 }
 
 impl NetworkLayout {
+    pub fn get_validator_addresses(&self) -> NodeAddresses {
+        NodeAddresses { rpc: self.ledger_rpc_address, geyser: self.geyser_address }
+    }
+
     /// The ports stay reserved until the layout is dropped.
     pub fn allocate(groups: &Groups, directory: &Path, seed: u64) -> Result<Self> {
         let mut ports = PortAllocator::new(directory);
@@ -48,6 +55,7 @@ impl NetworkLayout {
         let ledger_rpc_address = allocate()?;
         // A Solana validator takes the next port for its WebSocket.
         allocate()?;
+        let geyser_address = allocate()?;
         let ledger = LedgerAddresses { submission_address: allocate()?, feed_address: allocate()?, mtu_bytes: None };
         let mut layout = Self {
             plan: Plan { seed, ..Plan::default() },
@@ -56,6 +64,7 @@ impl NetworkLayout {
             clones: Vec::new(),
             ledger,
             ledger_rpc_address,
+            geyser_address,
             node_addresses: Vec::new(),
             client_addresses: vec![Vec::new(); groups.get_topologies()[0].get_region_count()],
             groups: groups.clone(),

@@ -31,11 +31,22 @@ pub enum NodeFault {
     /// Adds strangers' transactions to each block, among them one without metadata and one of a later version.
     #[serde(rename = "node_pad")]
     Pad { megabytes: f64 },
+    /// Closes every connection to its Geyser plugin.
+    #[serde(rename = "node_cut_stream")]
+    CutStream {},
 }
 
 impl NodeFault {
-    pub const NAMES: [&'static str; 7] =
-        ["node_delay", "node_errors", "node_throttle", "node_truncate", "node_trail", "node_omit", "node_pad"];
+    pub const NAMES: [&'static str; 8] = [
+        "node_delay",
+        "node_errors",
+        "node_throttle",
+        "node_truncate",
+        "node_trail",
+        "node_omit",
+        "node_pad",
+        "node_cut_stream",
+    ];
 
     pub fn validate(&self) -> Result<()> {
         let (key, value, maximum) = match *self {
@@ -43,7 +54,7 @@ impl NodeFault {
             Self::Errors { loss_percent, .. } => ("loss_percent", loss_percent, 100.0),
             Self::Throttle { requests_per_s } => ("requests_per_s", requests_per_s, 1e6),
             Self::Pad { megabytes } => ("megabytes", megabytes, MAX_BLOCK_MEGABYTES),
-            Self::Truncate {} | Self::Omit {} => return Ok(()),
+            Self::Truncate {} | Self::Omit {} | Self::CutStream {} => return Ok(()),
         };
         ensure!(
             (0.0..=maximum).contains(&value),

@@ -5,8 +5,9 @@
 mod fault;
 mod node;
 mod padding;
+mod stream;
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -17,22 +18,31 @@ use axum::routing::post;
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use serde_json::Value;
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 pub use self::fault::NodeFault;
 use self::node::ProxiedNode;
 use crate::groups::ExecutorNumbers;
 
+/// The ports of a validator, or of one executor's proxy.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct NodeAddresses {
+    pub rpc: SocketAddr,
+    /// It serves only with a Geyser plugin.
+    pub geyser: SocketAddr,
+}
+
 /// Dropping it closes the ports.
 pub(crate) struct NodeProxies {
     runtime: Runtime,
     /// By executor number.
-    nodes: Vec<(SocketAddr, Arc<ProxiedNode>)>,
+    nodes: Vec<(NodeAddresses, Arc<ProxiedNode>)>,
 }
 
 impl NodeProxies {
     /// Listens on loopback for each executor. The validator need not be running.
-    pub fn start(validator_address: SocketAddr, executor_count: usize) -> Result<Self> {
+    pub fn start(validator: NodeAddresses, executor_count: usize) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .thread_name("node-proxy")
@@ -40,24 +50,28 @@ impl NodeProxies {
             .build()?;
         let client = reqwest::Client::builder().no_proxy().build()?;
         let start_proxy = |_| {
-            let _context = runtime.enter();
-            let node = Arc::new(ProxiedNode::new(client.clone(), format!("http://{validator_address}")));
-            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-            listener.set_nonblocking(true)?;
-            let address = listener.local_addr()?;
-            let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|stream| drop(stream.set_nodelay(true)));
+            let node = Arc::new(ProxiedNode::new(client.clone(), format!("http://{}", validator.rpc)));
+            let bind_port = || runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
+            let (listener, stream_listener) = (bind_port()?, bind_port()?);
+            let addresses = NodeAddresses { rpc: listener.local_addr()?, geyser: stream_listener.local_addr()? };
+            runtime.spawn(stream::forward_connections(
+                stream_listener,
+                validator.geyser,
+                node.is_stream_cut.subscribe(),
+            ));
+            let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
             let routes =
                 post(answer_request).get(async |State(node): State<Arc<ProxiedNode>>| Json(node.get_call_counts()));
             runtime.spawn(
                 axum::serve(listener, Router::new().fallback(routes).with_state(Arc::clone(&node))).into_future(),
             );
-            Ok((address, node))
+            Ok((addresses, node))
         };
         let nodes = (0..executor_count).map(start_proxy).collect::<Result<_>>()?;
         Ok(Self { runtime, nodes })
     }
 
-    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+    pub fn list_addresses(&self) -> Vec<NodeAddresses> {
         self.nodes.iter().map(|(address, _)| *address).collect()
     }
 

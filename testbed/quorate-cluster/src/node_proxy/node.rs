@@ -48,6 +48,7 @@ pub(super) struct ProxiedNode {
     validator_url: String,
     effects: Mutex<Effects>,
     history: Mutex<History>,
+    pub is_stream_cut: tokio::sync::watch::Sender<bool>,
 }
 
 fn create_error(call: &Value, code: i64, message: &str) -> Value {
@@ -56,7 +57,13 @@ fn create_error(call: &Value, code: i64, message: &str) -> Value {
 
 impl ProxiedNode {
     pub fn new(client: reqwest::Client, validator_url: String) -> Self {
-        Self { client, validator_url, effects: Mutex::default(), history: Mutex::default() }
+        Self {
+            client,
+            validator_url,
+            effects: Mutex::default(),
+            history: Mutex::default(),
+            is_stream_cut: Default::default(),
+        }
     }
 
     pub async fn apply_fault(&self, fault: NodeFault) -> Result<()> {
@@ -73,6 +80,7 @@ impl ProxiedNode {
             }
             NodeFault::Trail { delay_ms } => self.effects.lock().trail = Some(to_duration(delay_ms)),
             NodeFault::Omit {} => self.effects.lock().omits_intents = true,
+            NodeFault::CutStream {} => _ = self.is_stream_cut.send_replace(true),
             NodeFault::Pad { megabytes } => {
                 let padding = Padding::new((megabytes * 1e6) as usize)?;
                 self.effects.lock().padding = Some(padding.into());
@@ -84,6 +92,7 @@ impl ProxiedNode {
     pub fn clear_faults(&self) {
         *self.effects.lock() = Effects::default();
         self.history.lock().replies.clear();
+        self.is_stream_cut.send_replace(false);
     }
 
     pub fn get_call_counts(&self) -> BTreeMap<String, u64> {
