@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use hashbrown::HashMap;
 use quorate_api::Call;
 use quorate_api::limits::{MAX_BATCH_CALL_COUNT, MAX_DATAGRAM_BATCH_BYTES, MAX_MESSAGE_BYTES};
 use quorate_api::proto::CallBatch;
 use quorate_types::ExecutorSet;
 
 use super::call::OpenCall;
+use super::call_table::CallTable;
 use super::{PING_TAG, Router};
 
 /// A bound on the bytes that a call adds to its batch, besides its own.
@@ -70,7 +70,7 @@ impl Capacity {
     fn take_messages<C>(
         &mut self,
         outbox: &mut VecDeque<u64>,
-        calls: &HashMap<u64, Box<OpenCall<C>>>,
+        calls: &CallTable<OpenCall<C>>,
         is_needed: fn(&OpenCall<C>) -> bool,
     ) -> Vec<Call> {
         let mut messages = Vec::with_capacity(outbox.len().min(INITIAL_MESSAGE_COUNT));

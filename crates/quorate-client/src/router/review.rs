@@ -36,7 +36,7 @@ impl<C> Router<C> {
         } else {
             let step_count = ((self.calls.len() - self.live_count) / CALLS_PER_FULL_REVIEW_STEP) as u64;
             self.full_review_at_us = now_us + step_count * FULL_REVIEW_STEP_US;
-            self.calls.keys().copied().collect()
+            self.calls.iter_mut().map(|(tag, _)| tag).collect()
         };
         tags.retain(|tag| {
             let Some(call) = self.calls.get_mut(tag) else { return false };
@@ -123,8 +123,9 @@ impl<C> Router<C> {
             times_us[1..].copy_from_slice(&[call.overdue_at_us, call.call.deadline_us]);
         }
         let time_us = times_us.into_iter().filter(|&time_us| time_us > now_us).fold(call.expires_at_us, u64::min);
+        let is_first = time_us == call.overdue_at_us;
         if std::mem::replace(&mut call.review_at_us, time_us) != time_us {
-            self.reviews.push(Reverse((time_us, tag)));
+            self.reviews.push((time_us, tag), is_first);
         }
     }
 
