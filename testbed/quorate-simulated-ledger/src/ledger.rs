@@ -157,12 +157,14 @@ impl Ledger {
             })?;
         }
         let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
+        let needs_bodies = settings.verifies_signatures || settings.body_limit_bytes > 0;
         let receiver_ips = settings.receiver_ips.clone();
         ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {
             let get_hello = || Hello { newest_slot: newest_slot.load(Ordering::Acquire), ..hello };
             let handle_request =
                 |datagram: Datagram<'_>, request: &_| answer_request(&socket, get_hello(), datagram, request);
-            Receiver::new(&socket, datagram_batch_sender, &handle_request, &receiver_ips).run(&is_stopping)
+            Receiver::new(&socket, datagram_batch_sender, &handle_request, &receiver_ips, needs_bodies)
+                .run(&is_stopping)
         })?;
 
         let _runtime_context = runtime_handle.enter();

@@ -46,7 +46,7 @@ pub struct BatchEntry {
     pub time: ArrivalTime,
     pub sender_index: u8,
     pub reply_target: ReplyTarget,
-    /// Present instead of the bytes if a remote receiver has checked them.
+    /// Present instead of the bytes if a receiver has checked them.
     pub checked: Option<Box<CheckedSubmission>>,
 }
 
@@ -58,10 +58,12 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Reserves memory for `submission_count` submissions, or for a full batch if that is less.
-    pub fn with_capacity(submission_count: usize) -> Self {
-        let count = submission_count.min(MAX_BATCH_SIZE);
-        Self { bytes: Vec::with_capacity(count * MAX_TRANSACTION_BYTES), entries: Vec::with_capacity(count) }
+    /// Returns an empty batch with twice the memory of this one's content, or that of a full batch if that is less.
+    pub fn create_successor(&self) -> Self {
+        Self {
+            bytes: Vec::with_capacity((2 * self.bytes.len()).min(MAX_BATCH_SIZE * MAX_TRANSACTION_BYTES)),
+            entries: Vec::with_capacity((2 * self.entries.len()).min(MAX_BATCH_SIZE)),
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -129,8 +131,14 @@ impl BatchSender {
     }
 
     /// Blocks while the pipeline is full. Drops `batch` if the pipeline has failed.
-    pub fn send_batch(&self, batch: Batch) {
+    pub fn send_batch(&self, mut batch: Batch) {
         let (result_sender, result_receiver) = sync_channel(1);
+        if batch.entries.iter().all(|entry| entry.checked.is_some()) {
+            let submissions =
+                batch.entries.iter_mut().flat_map(|entry| entry.checked.take()).map(|checked| *checked).collect();
+            result_sender.send(VerifiedBatch { batch, submissions }).expect("the channel is open and empty");
+            return drop(self.results.send(result_receiver));
+        }
         // The first of the least busy verifiers, so that a light load stays on threads with warm caches.
         let verifier = self.verifiers.iter().min_by_key(|verifier| verifier.1.load(Ordering::Relaxed));
         let (jobs, pending_count) = verifier.expect("verifier_count is at least 1");

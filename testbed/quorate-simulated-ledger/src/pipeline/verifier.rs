@@ -17,6 +17,7 @@ use quorate_transaction::{Address, ParseError, ParsedTransaction, RecordMemo, pa
 use quorate_types::{Digest, RecordEntry, Signature};
 
 use super::{Batch, CheckedSubmission, VerifiedBatch, VerifierQueue};
+use crate::ArrivalTime;
 use crate::store::Arrival;
 
 /// At 40,000 transactions per second, an entry survives a 300 ms window with a probability of 95%.
@@ -58,6 +59,50 @@ pub fn run_verifier(queue: VerifierQueue, verified_digests: Option<&VerifiedDige
     Ok(())
 }
 
+/// Returns the transaction if it is well-formed. The arrival's verdict is then that of an invalid signature.
+fn parse_submission(bytes: &[u8], time: ArrivalTime, sender_index: u8) -> (Arrival, Option<ParsedTransaction<'_>>) {
+    let mut arrival = Arrival {
+        arrived_at_ns: time.arrived_at_ns,
+        send_stall_us: time.send_stall_us,
+        sender_index,
+        size_bytes: bytes.len() as u16,
+        digest: Digest::from_transaction(bytes),
+        signature: Signature([0; 64]),
+        fee_payer: Address::default(),
+        cosigners: Vec::new(),
+        intent_key: None,
+        reference_slot: None,
+        fee_lamports: None,
+        record: None,
+        verdict: Verdict::Rejected(RejectionCause::Malformed),
+    };
+    let transaction = match parse_transaction(bytes) {
+        Ok(transaction) => transaction,
+        Err(ParseError::TooLarge(_)) => {
+            return (Arrival { verdict: Verdict::Rejected(RejectionCause::TooLarge), ..arrival }, None);
+        }
+        Err(_) => return (arrival, None),
+    };
+    arrival.signature = transaction.signature;
+    arrival.fee_payer = transaction.fee_payer;
+    arrival.cosigners.extend(transaction.account_keys.iter().take(transaction.signatures.len()).skip(1));
+    arrival.intent_key = transaction.get_intent_key();
+    arrival.record = transaction.get_record().map(|RecordMemo { group, bytes }| {
+        Box::new(RecordEntry { group, fee_payer: arrival.fee_payer, signature: arrival.signature, memo: bytes })
+    });
+    arrival.fee_lamports = transaction.compute_fee_lamports().ok();
+    if arrival.fee_lamports.is_none() {
+        return (arrival, None);
+    }
+    (Arrival { verdict: Verdict::Rejected(RejectionCause::InvalidSignature), ..arrival }, Some(transaction))
+}
+
+/// Counts every signature as valid.
+pub fn check_format(bytes: &[u8], time: ArrivalTime, sender_index: u8) -> CheckedSubmission {
+    let (arrival, transaction) = parse_submission(bytes, time, sender_index);
+    CheckedSubmission { arrival, blockhash: transaction.map(|transaction| transaction.blockhash) }
+}
+
 /// Returns one result per entry of `batch`, and the number of signatures that had to be verified.
 fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Vec<CheckedSubmission>, usize) {
     let mut submissions = Vec::with_capacity(batch.entries.len());
@@ -70,53 +115,21 @@ fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Ve
             continue;
         }
         let bytes = &batch.bytes[entry.byte_range.clone()];
-        let digest = Digest::from_transaction(bytes);
-        let mut arrival = Arrival {
-            arrived_at_ns: entry.time.arrived_at_ns,
-            send_stall_us: entry.time.send_stall_us,
-            sender_index: entry.sender_index,
-            size_bytes: bytes.len() as u16,
-            digest,
-            signature: Signature([0; 64]),
-            fee_payer: Address::default(),
-            cosigners: Vec::new(),
-            intent_key: None,
-            reference_slot: None,
-            fee_lamports: None,
-            record: None,
-            verdict: Verdict::Rejected(RejectionCause::InvalidSignature),
-        };
-        let mut blockhash = None;
-        match parse_transaction(bytes) {
-            Err(ParseError::TooLarge(_)) => arrival.verdict = Verdict::Rejected(RejectionCause::TooLarge),
-            Err(_) => arrival.verdict = Verdict::Rejected(RejectionCause::Malformed),
-            Ok(transaction) => {
-                arrival.signature = transaction.signature;
-                arrival.fee_payer = transaction.fee_payer;
-                arrival.cosigners.extend(transaction.account_keys.iter().take(transaction.signatures.len()).skip(1));
-                arrival.intent_key = transaction.get_intent_key();
-                arrival.record = transaction.get_record().map(|RecordMemo { group, bytes }| {
-                    Box::new(RecordEntry {
-                        group,
-                        fee_payer: arrival.fee_payer,
-                        signature: arrival.signature,
-                        memo: bytes,
-                    })
-                });
-                arrival.fee_lamports = transaction.compute_fee_lamports().ok();
-                if arrival.fee_lamports.is_none() {
-                    arrival.verdict = Verdict::Rejected(RejectionCause::Malformed);
-                } else if verified_digests.is_none_or(|verified| verified.contains(digest))
-                    || queued_digests.contains(&digest)
-                {
-                    blockhash = Some(transaction.blockhash);
-                } else if has_strong_keys(&transaction, &mut strong_keys) {
-                    blockhash = Some(transaction.blockhash);
-                    queued_digests.insert(digest);
-                    items.extend(create_items(&transaction).map(|item| (digest, item)));
-                }
+        let (arrival, transaction) = parse_submission(bytes, entry.time, entry.sender_index);
+        let digest = arrival.digest;
+        let mut is_candidate = |transaction: &ParsedTransaction<'_>| {
+            if verified_digests.is_none_or(|verified| verified.contains(digest)) || queued_digests.contains(&digest) {
+                return true;
             }
-        }
+            let is_strong = has_strong_keys(transaction, &mut strong_keys);
+            if is_strong {
+                queued_digests.insert(digest);
+                items.extend(create_items(transaction).map(|item| (digest, item)));
+            }
+            is_strong
+        };
+        let blockhash =
+            transaction.filter(|transaction| is_candidate(transaction)).map(|transaction| transaction.blockhash);
         submissions.push(CheckedSubmission { arrival, blockhash });
     }
 

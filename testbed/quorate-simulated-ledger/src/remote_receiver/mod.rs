@@ -59,7 +59,7 @@ impl RemoteReceiver {
             scope.spawn(|| {
                 results.into_iter().flat_map(|result| result.recv()).for_each(|batch| self.forward_batch(batch))
             });
-            Receiver::new(&self.socket, batch_sender, &forward_request, &[]).run(is_stopping)
+            Receiver::new(&self.socket, batch_sender, &forward_request, &[], true).run(is_stopping)
         })
     }
 
