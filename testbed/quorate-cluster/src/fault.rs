@@ -110,6 +110,11 @@ impl FaultKind {
         !matches!(self, Self::LedgerLoss { .. } | Self::LedgerDelay { .. })
     }
 
+    /// Returns whether the fault can change a link between a client and an executor.
+    pub fn affects_client_links(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::PacketLoss { .. } | Self::Delay { .. } | Self::Bandwidth { .. })
+    }
+
     fn parse(name: &str, fields: &mut Fields) -> Result<Self> {
         Ok(match name {
             "kill" => Self::Kill,

@@ -141,9 +141,11 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let client_configs = (0..workload.get_region_count()).map(|index| cluster.get_client_config(index).map(Some));
     let client_configs = client_configs.collect::<anyhow::Result<_>>()?;
     let executor_numbers = 0..cluster.get_groups().get_executor_count();
+    let needs_relays = workload.faults.iter().any(|scheduled| scheduled.fault.kind.affects_client_links());
     let local_addresses = Some(LocalAddresses {
         direct: executor_numbers.clone().map(|number| cluster.get_executor_config(number).listen.api).collect(),
-        relayed: (0..workload.get_region_count()).map(|index| cluster.list_client_addresses(index)).collect(),
+        relayed: needs_relays
+            .then(|| (0..workload.get_region_count()).map(|index| cluster.list_client_addresses(index)).collect()),
     });
     let generator = Generator::connect(GeneratorSettings {
         workload,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::sync::atomic::AtomicBool;
 
+use quorate_client::Statistics;
 use quorate_cluster::{NetworkCounters, ProcessUsage, TimelineEventKind, TrafficClass};
 use quorate_simulated_ledger::VerdictCounts;
 use serde::Serialize;
@@ -26,6 +27,7 @@ const MAX_PROGRESS_LINE_COUNT: f64 = 10.0;
 pub(super) struct Totals {
     pub processes: Vec<ProcessUsage>,
     pub network: NetworkCounters,
+    pub bots: Statistics,
     pub verdicts: VerdictCounts,
     pub cpu_ticks: CpuTicks,
     pub generator_cpu_us: u64,
@@ -75,12 +77,12 @@ pub(super) fn measure_run(
         let emulator_errors = emulator.join().expect("the emulator watcher does not panic")?;
         let vote_count = votes.into_iter().map(|votes| votes.join().expect("a vote counter does not panic")).sum();
         let Some((at_start, at_end, memory_samples)) = usage? else { return Ok(None) };
-        let totals = [at_start, at_end, read_totals(session)?];
+        let totals = [at_start, at_end, read_totals(session, run)?];
         Ok(Some(Measurements { totals, vote_count, memory_samples, restarts, emulator_errors }))
     })
 }
 
-fn read_totals(session: &Session) -> anyhow::Result<Totals> {
+fn read_totals(session: &Session, run: &Run) -> anyhow::Result<Totals> {
     let mut usage = MaybeUninit::<libc::rusage>::zeroed();
     // SAFETY: `usage` has the size of the structure that the call writes, and zero bytes are a valid value of it.
     let usage = unsafe {
@@ -89,8 +91,11 @@ fn read_totals(session: &Session) -> anyhow::Result<Totals> {
     };
     let generator_cpu_us =
         [usage.ru_utime, usage.ru_stime].iter().map(|time| (time.tv_sec * 1_000_000 + time.tv_usec) as u64).sum();
+    let mut network = session.cluster.get_network_counters()?;
+    run.add_traffic(&mut network);
     Ok(Totals {
-        network: session.cluster.get_network_counters()?,
+        network,
+        bots: run.sum_statistics(),
         processes: session.cluster.get_process_usage()?,
         verdicts: session.cluster.get_verdict_counts()?,
         cpu_ticks: CpuTicks::read(session.machine_cpus)?,
@@ -115,7 +120,7 @@ fn sample_usage(session: &Session, run: &Run) -> anyhow::Result<Option<(Totals, 
     let (mut second, mut next_progress_s) = (0.0, progress_interval_s);
     let (mut at_start, mut samples) = (None, Vec::new());
     while session.sleep_until(second) {
-        let totals = read_totals(session)?;
+        let totals = read_totals(session, run)?;
         let rss_bytes = totals.processes.iter().map(|process| (process.name.clone(), process.rss_bytes)).collect();
         samples.push(MemorySample { second, rss_bytes });
         if second >= next_progress_s {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::checker::{CheckReport, Restart, Summary, compute_mean};
 use crate::load::generator::Protocol;
 use indexmap::IndexMap;
+use quorate_client::Statistics;
 use quorate_cluster::{Groups, NetworkCounters, ProcessRole, TimelineEvent, TimelineEventKind, TrafficClass};
 use serde::Serialize;
 
@@ -40,6 +41,9 @@ pub struct BenchReport {
     packets_per_intent: f64,
     /// The bytes of the ledger's feed to all executors.
     feed_bytes_per_intent: f64,
+    /// The copies that the bots' SDK sent beside each call: backups, and resends and hedges.
+    backups_per_intent: f64,
+    resends_per_intent: f64,
     /// The emulator's losses to faults.
     dropped_packet_count: u64,
     /// The emulator's losses to full queues.
@@ -101,6 +105,8 @@ impl BenchReport {
         let compute_per_intent = |get_total: fn(&NetworkCounters) -> u64| {
             divide_by_intents(get_total(&at_end.network) - get_total(&at_start.network))
         };
+        let compute_copies_per_intent =
+            |get_count: fn(&Statistics) -> u64| divide_by_intents(get_count(&at_end.bots) - get_count(&at_start.bots));
         let build_process = |index: usize| {
             let cpu_us = at_end.processes[index].cpu_us.saturating_sub(at_start.processes[index].cpu_us);
             let usage = &at_exit.processes[index];
@@ -144,6 +150,8 @@ impl BenchReport {
             inter_region_catch_up_bytes_per_intent: compute_per_intent(|counters| counters.inter_region_catch_up_bytes),
             dropped_packet_count: at_end.network.dropped_packet_count - at_start.network.dropped_packet_count,
             overflow_packet_count,
+            backups_per_intent: compute_copies_per_intent(|bots| bots.datagram_backup_count + bots.stream_backup_count),
+            resends_per_intent: compute_copies_per_intent(|bots| bots.resend_count + bots.hedge_count),
             packets_per_intent: compute_per_intent(|counters| counters.packet_count),
             feed_bytes_per_intent: compute_per_intent(|counters| counters.feed_bytes),
             emulator_error_ms: measurements.emulator_errors,
@@ -190,8 +198,8 @@ impl BenchReport {
                 self.dropped_packet_count
             ),
             format!(
-                "per intent: {:.2} packets, {:.0} bytes of the feed",
-                self.packets_per_intent, self.feed_bytes_per_intent
+                "per intent: {:.2} packets, {:.0} bytes of the feed, {:.2} backups and {:.2} resends of the bots",
+                self.packets_per_intent, self.feed_bytes_per_intent, self.backups_per_intent, self.resends_per_intent
             ),
             format!(
                 "CPU per intent, us: executor {:.1} (one signature {:.1}), ledger {:.1}, emulator {:.1}, generator {:.1}",

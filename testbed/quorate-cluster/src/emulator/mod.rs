@@ -19,6 +19,7 @@ mod ports;
 mod service;
 mod socket;
 mod stream;
+pub mod wire_size;
 mod worker;
 
 pub use control::{ControlClient, serve_control};

@@ -11,9 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::emulator::clock::{NS_PER_S, NS_PER_US};
 use crate::emulator::plan::{Conditions, Plan};
 
-pub const MTU_BYTES: usize = 1500;
-pub const IP_HEADER_BYTES: usize = 20;
-
 /// Totals of one path since the emulator started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PathCounters {

@@ -37,6 +37,7 @@ pub fn compute_conditions(
             (PathRole::Ledger { executor, traffic }, _) if fault.executors.contains(executor) => {
                 apply_to_ledger_path(&fault.fault.kind, traffic, &mut conditions);
             }
+            (PathRole::Client { .. }, _) if !fault.fault.kind.affects_client_links() => {}
             (_, Some(nodes)) => {
                 apply_to_node_path(topology, fault, nodes, role.is_inter_region(topology), &mut conditions)
             }

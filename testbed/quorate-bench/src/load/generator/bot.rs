@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use quorate_client::{
     ApiError, BackupTransport, Client, ClientError, ClientOptions, ErrorCode, FinalAnswer, FireOptions, Intent,
-    IntentStatus, Observer,
+    IntentStatus, Observer, Statistics,
 };
 use quorate_cluster::Groups;
 use quorate_config::ClientConfig;
@@ -71,6 +71,10 @@ impl Bot {
 
     pub fn get_pin_slot(&self) -> Slot {
         self.client.get_pin_slot()
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        self.client.get_statistics()
     }
 
     /// Sends `intent` without waiting, and returns the executor that gets it first.

@@ -1,7 +1,6 @@
-//! The link between a bot and an executor of its own region, emulated on the bot's thread.
+//! A link between a bot and an executor that no fault touches, emulated on the bot's thread.
 //!
-//! No fault touches such a link and no report counts its bytes, so it is only a constant delay each way. These links carry
-//! nearly all of the bots' traffic, and a relay in another process would double its system calls.
+//! It is only a constant delay each way. A relay in another process would double its system calls.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,6 +17,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::task::JoinSet;
 
 use super::bot_thread::PreciseTimer;
+use super::traffic::SegmentCounter;
 
 /// The most bytes in flight per direction, as on the emulator's links.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -30,10 +30,13 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 struct DelayQueue {
     chunks: VecDeque<(Instant, Bytes)>,
     byte_count: usize,
+    /// Present between regions.
+    counter: Option<SegmentCounter>,
 }
 
 impl DelayQueue {
     fn push_chunk(&mut self, due_at: Instant, bytes: &[u8]) {
+        self.counter.iter_mut().for_each(|counter| counter.count_bytes(bytes.len()));
         self.byte_count += bytes.len();
         self.chunks.push_back((due_at, Bytes::copy_from_slice(bytes)));
     }
@@ -125,11 +128,13 @@ pub(super) struct LocalLink {
 }
 
 impl LocalLink {
-    pub fn new(stream: TcpStream, delay: Duration, timer: Arc<PreciseTimer>) -> Self {
-        let ((read_half, stream), incoming, mut reader) = (stream.into_split(), Arc::default(), JoinSet::new());
+    pub fn new(stream: TcpStream, delay: Duration, timer: Arc<PreciseTimer>, counter: Option<SegmentCounter>) -> Self {
+        let ((read_half, stream), mut reader) = (stream.into_split(), JoinSet::new());
+        let create_queue = || DelayQueue { counter: counter.clone(), ..DelayQueue::default() };
+        let incoming = Arc::new(Mutex::new(Incoming { queue: create_queue(), ..Incoming::default() }));
         reader.spawn(read_socket(read_half, Arc::clone(&incoming), delay, timer.clone()));
         Self {
-            socket: Arc::new(Socket { stream, outgoing: Mutex::default(), timer }),
+            socket: Arc::new(Socket { stream, outgoing: Mutex::new(create_queue()), timer }),
             delay,
             incoming,
             _reader: reader,
@@ -191,7 +196,7 @@ mod tests {
         let timer = thread.timer.clone();
         let exchange = thread.runtime.spawn(async move {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let mut link = LocalLink::new(TcpStream::connect(listener.local_addr()?).await?, delay, timer);
+            let mut link = LocalLink::new(TcpStream::connect(listener.local_addr()?).await?, delay, timer, None);
             let (mut server, started_at) = (listener.accept().await?.0, Instant::now());
             link.write_u8(1).await?;
             assert_eq!(server.read_u8().await?, 1);

@@ -1,6 +1,7 @@
 //! How the bots of one thread and region reach the executors of a local cluster.
 //!
-//! They connect directly to those of their own region, and emulate that delay on their thread. The emulator relays the rest.
+//! They connect directly, and emulate the delay on their thread. The emulator relays only the links between regions of a
+//! run whose faults can touch those. With 2,100 bots, their new pins alone would take it 1.4 CPUs.
 
 use std::collections::HashMap;
 use std::io;
@@ -13,27 +14,31 @@ use quorate_client::{Connection, Connector, DatagramSender};
 use quorate_cluster::{ExecutorNumber, Groups};
 use tokio::net::TcpStream;
 
-use super::bot_thread::PreciseTimer;
+use super::bot_thread::{BotThread, PreciseTimer};
 use super::local_link::LocalLink;
+use super::traffic::{SegmentCounter, TrafficCounter};
 
 /// The API addresses of a cluster that runs behind the emulator.
 pub struct LocalAddresses {
     /// By executor number.
     pub direct: Vec<SocketAddr>,
-    /// The emulator's, by region index and executor number.
-    pub relayed: Vec<Vec<SocketAddr>>,
+    /// The emulator's, by region index and executor number. `None` if no fault touches a bot's links.
+    pub relayed: Option<Vec<Vec<SocketAddr>>>,
 }
 
 struct Route {
     address: SocketAddr,
     /// `None` if the emulator adds it.
     delay: Option<Duration>,
+    /// Present if the bot emulates a link between regions.
+    counter: Option<Arc<TrafficCounter>>,
     /// The bots share it, so that its state stays in the CPU's cache.
     socket: UdpSocket,
 }
 
 impl Route {
     fn send_datagram(&self, bytes: &[u8]) {
+        self.counter.iter().for_each(|counter| counter.count_datagram(bytes.len()));
         // The first call may only report that an earlier datagram found a closed port. After that, the datagram is lost.
         _ = self.socket.send(bytes).or_else(|_| self.socket.send(bytes));
     }
@@ -47,7 +52,9 @@ impl Route {
         // Linux always permits Reno. A default such as BBR would pace the deliveries.
         socket2::SockRef::from(&stream).set_tcp_congestion(b"reno")?;
         Ok(match self.delay {
-            Some(delay) => Box::new(LocalLink::new(stream, delay, timer)),
+            Some(delay) => {
+                Box::new(LocalLink::new(stream, delay, timer, self.counter.clone().map(SegmentCounter::new)))
+            }
             None => Box::new(stream),
         })
     }
@@ -69,16 +76,19 @@ pub(super) fn create_transports(
     groups: &Groups,
     addresses: &LocalAddresses,
     region_index: usize,
-    timer: &Arc<PreciseTimer>,
+    BotThread { timer, traffic, .. }: &BotThread,
 ) -> io::Result<(Connector, DatagramSender)> {
     let create_route = |number: ExecutorNumber| {
         let (group_index, index) = groups.split_number(number);
         let topology = &groups.get_topologies()[group_index];
         let is_local = topology.get_region_index(index) == region_index;
-        let address = if is_local { addresses.direct[number] } else { addresses.relayed[region_index][number] };
-        let delay = is_local.then(|| Duration::from_secs_f64(topology.get_client_delay_ms(region_index, index) / 1e3));
+        let relayed = addresses.relayed.as_ref().filter(|_| !is_local);
+        let address = relayed.map_or(addresses.direct[number], |relayed| relayed[region_index][number]);
+        let delay =
+            relayed.is_none().then(|| Duration::from_secs_f64(topology.get_client_delay_ms(region_index, index) / 1e3));
+        let counter = (relayed.is_none() && !is_local).then(|| traffic.clone());
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
-        socket.connect(address).map(|()| Arc::new(Route { address, delay, socket }))
+        socket.connect(address).map(|()| Arc::new(Route { address, delay, counter, socket }))
     };
     let routes = (0..groups.get_executor_count()).map(create_route).collect::<io::Result<Vec<_>>>()?;
     let names = groups.get_topologies().iter().flat_map(|topology| topology.get_executor_names());

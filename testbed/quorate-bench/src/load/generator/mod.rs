@@ -15,6 +15,7 @@ mod http_connector;
 mod local_link;
 mod local_network;
 mod pacer;
+mod traffic;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,6 +26,8 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 pub use drain::{DrainPlan, RereadWindow};
 pub use local_network::LocalAddresses;
+use quorate_client::Statistics;
+use quorate_cluster::NetworkCounters;
 use quorate_config::{ClientConfig, Settings, Token};
 use quorate_scheduling::get_process_cpu_count;
 use quorate_simulated_ledger::market::Market;
@@ -105,8 +108,7 @@ impl Generator {
             let mut connecting = Vec::new();
             if let Some(config) = config {
                 let create_transports = |thread: &BotThread| {
-                    let create =
-                        |addresses| local_network::create_transports(&groups, addresses, region_index, &thread.timer);
+                    let create = |addresses| local_network::create_transports(&groups, addresses, region_index, thread);
                     local_addresses.as_ref().map(create).transpose()
                 };
                 let transports = threads.iter().map(create_transports).collect::<Result<Vec<_>, _>>()?;
@@ -180,6 +182,15 @@ impl Run {
         let mut progress = LoadProgress::default();
         self.generator.bots.iter().flatten().for_each(|bot| bot.calls.add_progress(&mut progress));
         progress
+    }
+
+    /// Adds the packets of the links that the bots emulate themselves.
+    pub fn add_traffic(&self, totals: &mut NetworkCounters) {
+        self.generator.threads.iter().for_each(|thread| thread.traffic.add_totals(totals));
+    }
+
+    pub fn sum_statistics(&self) -> Statistics {
+        self.generator.bots.iter().flatten().map(|bot| bot.get_statistics()).sum()
     }
 
     /// Fires the whole schedule, including the retries that fall after its end. Stops early if `is_cancelled` is set.

@@ -12,7 +12,7 @@ use crossbeam_channel::{Receiver, Sender};
 
 use super::{FORMAT_VERSION, Header, MAGIC, Record};
 
-const QUEUE_CAPACITY: usize = 1 << 18;
+const MAX_WRITE_RECORD_COUNT: usize = 1 << 16;
 /// The writer polls, so that a sender never pays for a wake-up.
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -21,7 +21,8 @@ enum Message {
     Flush(Sender<()>),
 }
 
-/// A handle that appends records. It blocks only while the queue is full.
+/// A handle that appends records. It never blocks: the writer has a low priority, and an overloaded machine starves it
+/// for seconds, during which the bots must keep their schedule.
 #[derive(Clone)]
 pub struct HistorySender(Sender<Message>);
 
@@ -53,7 +54,7 @@ impl HistoryWriter {
         file.write_all(
             &[MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &(header.len() as u32).to_le_bytes(), &header].concat(),
         )?;
-        let (sender, receiver) = crossbeam_channel::bounded(QUEUE_CAPACITY);
+        let (sender, receiver) = crossbeam_channel::unbounded();
         let thread = thread::Builder::new().name("history".into()).spawn(move || write_records(file, &receiver))?;
         Ok(Self { sender: HistorySender(sender), thread })
     }
@@ -73,8 +74,10 @@ fn write_records(mut file: File, receiver: &Receiver<Message>) -> io::Result<()>
     quorate_scheduling::place_thread(quorate_scheduling::Placement::Idle);
     let mut buffer = Vec::new();
     loop {
-        thread::sleep(WRITE_INTERVAL);
-        for _ in 0..QUEUE_CAPACITY {
+        if receiver.len() < MAX_WRITE_RECORD_COUNT {
+            thread::sleep(WRITE_INTERVAL);
+        }
+        for _ in 0..MAX_WRITE_RECORD_COUNT {
             match receiver.try_recv() {
                 Ok(Message::Append(record)) => {
                     buffer.extend_from_slice(&record.to_bytes());

@@ -13,20 +13,14 @@ use crate::emulator::clock::NS_PER_MS;
 use crate::emulator::drop_log::DropLog;
 use crate::emulator::lateness::LatenessRecorder;
 use crate::emulator::ledger_traffic::is_probe;
-use crate::emulator::path::{IP_HEADER_BYTES, MTU_BYTES, Path, sample_loss};
+use crate::emulator::path::{Path, sample_loss};
 use crate::emulator::plan::Conditions;
+use crate::emulator::wire_size::measure_datagram;
 
-const UDP_HEADER_BYTES: usize = 8;
 /// A capped interface drops datagrams that would wait longer than this.
 const MAX_BANDWIDTH_BACKLOG_NS: u64 = 100 * NS_PER_MS;
 /// Bounds the memory of one thread. It holds 5 s of submissions at 150,000/s.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
-
-/// Returns the number of IP packets of a datagram, which is above 1 if it is fragmented, and their total size.
-fn measure_datagram(payload_bytes: usize) -> (usize, usize) {
-    let packet_count = (payload_bytes + UDP_HEADER_BYTES).div_ceil(MTU_BYTES - IP_HEADER_BYTES);
-    (packet_count, payload_bytes + UDP_HEADER_BYTES + packet_count * IP_HEADER_BYTES)
-}
 
 pub struct DatagramQueue {
     /// By the time of their send, and a sequence number.

@@ -12,13 +12,13 @@ use socket2::SockRef;
 
 use super::StreamRoute;
 use super::pipe::{Pipe, PipeState, RelayContext};
-use super::queue::SEGMENT_HEADER_BYTES;
 use crate::emulator::clock::NS_PER_S;
 use crate::emulator::ledger_traffic::FeedRewriter;
 use crate::emulator::path::sample_loss;
 use crate::emulator::plan::TrafficClass;
 use crate::emulator::poller::{EventSource, Poller, Side};
 use crate::emulator::socket::enable_timestamps;
+use crate::emulator::wire_size::SEGMENT_HEADER_BYTES;
 
 /// A SYN carries 8 more bytes of options than other segments.
 const SYN_BYTES: usize = SEGMENT_HEADER_BYTES + 8;

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use mio::net::TcpStream;
 use rand::rngs::SmallRng;
 
-use super::queue::{MAX_SEGMENT_BYTES, SEGMENT_HEADER_BYTES, SegmentQueue, Transit};
+use super::queue::{SegmentQueue, Transit};
 use crate::emulator::clock::{NS_PER_MS, NS_PER_S, get_time_ns};
 use crate::emulator::lateness::LatenessRecorder;
 use crate::emulator::ledger_traffic::FeedRewriter;
 use crate::emulator::path::Path;
 use crate::emulator::plan::Conditions;
 use crate::emulator::socket::read_stream;
+use crate::emulator::wire_size::{MAX_SEGMENT_BYTES, SEGMENT_HEADER_BYTES};
 
 /// A stream fills a capped interface's queue only this far. It stands in for congestion control.
 const MAX_BANDWIDTH_BACKLOG_NS: u64 = 10 * NS_PER_MS;

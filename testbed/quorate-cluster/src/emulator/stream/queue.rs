@@ -11,12 +11,10 @@ use bytes::{Buf, Bytes};
 use rand::Rng;
 
 use crate::emulator::clock::{NS_PER_MS, NS_PER_S};
-use crate::emulator::path::{IP_HEADER_BYTES, MTU_BYTES, Path, sample_loss};
+use crate::emulator::path::{Path, sample_loss};
 use crate::emulator::plan::Conditions;
+use crate::emulator::wire_size::{MAX_SEGMENT_BYTES, SEGMENT_HEADER_BYTES};
 
-/// The IP header, and the TCP header with the timestamp option.
-pub const SEGMENT_HEADER_BYTES: usize = IP_HEADER_BYTES + 32;
-pub const MAX_SEGMENT_BYTES: usize = MTU_BYTES - SEGMENT_HEADER_BYTES;
 /// Linux adds this minimum to the round trip.
 const MIN_RETRANSMISSION_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
 /// Bounds the stall at 100% loss, which must end some time after the loss does.
