@@ -33,7 +33,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         {
             self.deliver_message(sender, message.expand_message(item_index), Some(index));
         }
-        for &item_index in &grouping.single_indexes {
+        // A batch's first member leaves by moving all others, so the last ones go first.
+        for &item_index in grouping.single_indexes.iter().rev() {
             self.handle_message(sender, message.expand_message(item_index));
         }
     }
