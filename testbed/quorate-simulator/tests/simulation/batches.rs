@@ -208,20 +208,22 @@ fn expired_requests_with_different_pins_are_refused_as_one_batch() {
 
 #[test]
 fn member_that_a_peer_knows_by_another_request_gets_one_refusal_everywhere() {
-    for rival_number in [1, 4] {
+    // For some delays, A answers a repeated question about all members in one message.
+    for (rival_number, delay_ms) in (5..25).flat_map(|step| [(1, 10 * step), (4, 10 * step)]) {
         let mut world = start_world(create_batch_settings());
-        world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
         // The request of the first executor is that of the refusal.
-        let losses = [drop_messages(&mut world, &[A], &ALL), drop_messages(&mut world, &ALL, &[A])];
+        let loss = drop_messages(&mut world, &[A], &ALL);
         let token = Some(TokenId::from_name("rival"));
-        let rival = world.fire_trigger(&Trigger { intent_number: rival_number, token, ..create_trigger(A) });
-        let calls = fire_batch(&mut world, B, |trigger| trigger);
-        world.run_for(350 * MS);
-        losses.into_iter().for_each(|loss| world.undo_fault(loss));
+        let rival =
+            world.fire_trigger(&Trigger { intent_number: rival_number, token, window_ms: 0, ..create_trigger(A) });
+        world.run_for(5 * MS);
+        let calls = fire_batch(&mut world, B, |trigger| Trigger { window_ms: 0, ..trigger });
+        world.run_for(delay_ms * MS);
+        world.undo_fault(loss);
         let outcomes = calls.map(|call| await_outcome(&mut world, call));
         assert_eq!(await_outcome(&mut world, rival), outcomes[rival_number as usize - 1]);
         for (outcome, number) in outcomes.iter().zip(MEMBER_NUMBERS) {
-            assert_eq!(outcome.details.token == token, number == rival_number, "number={number}");
+            assert_eq!(outcome.details.token == token, number == rival_number, "number={number} delay_ms={delay_ms}");
         }
         finish_run(&mut world);
     }
@@ -236,6 +238,7 @@ fn power_loss_at_any_step_of_a_refused_batch_keeps_one_value_for_each_member() {
         world.run_for(delay_ms * MS);
         let fault = world.apply_fault(FaultKind::PowerLoss.with_targets(targets.iter().copied()));
         world.undo_fault(fault);
+        assert_own_refusals(&mut world, calls);
         finish_run(&mut world);
         for call in calls {
             let refusals = &world.get_history().intents[&call.key].stored_refusals;

@@ -58,6 +58,30 @@ fn vote_from_a_restored_backup_completes_no_certificate() {
     finish_run(&mut world);
 }
 
+/// The request and the vote of A reach B and C after A has lost its disk, and has certified another version with D and E.
+#[test]
+fn delayed_vote_of_a_superseded_process_completes_no_certificate() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets(ALL));
+    let faults = [
+        drop_messages(&mut world, &[A], &[D, E]),
+        world.apply_fault(FaultKind::MessageDelay { peers: to_set(&[B, C]), delay_us: SECOND }.with_targets([A])),
+    ];
+    world.fire_trigger(&Trigger { window_ms: 5000, is_abandoned: true, ..create_trigger(A) });
+    world.run_for(20 * MS);
+    assert_eq!(find_voters(&world), to_set(&[A]));
+    restart_executor(&mut world, A, FaultKind::Wipe);
+    faults.into_iter().for_each(|fault| world.undo_fault(fault));
+    await_activation(&mut world, A);
+    world.run_for(30 * MS);
+    drop_messages(&mut world, &[A, D, E], &[B, C]);
+    world.run_for(100 * MS);
+    world.fire_trigger(&Trigger { action: ActionKind::Instructions, window_ms: 5000, ..create_trigger(D) });
+    world.run_for(2 * SECOND);
+    assert_eq!(get_intent(&world).certified_versions.len(), 1);
+    finish_run(&mut world);
+}
+
 #[test]
 fn clone_and_original_never_both_complete_a_certificate() {
     let mut world = start_world(create_settings());

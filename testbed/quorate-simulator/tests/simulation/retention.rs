@@ -210,7 +210,10 @@ fn landing_that_every_voter_overlooks_until_the_retention_has_passed_raises_no_a
     let wipe = world.apply_fault(FaultKind::Wipe.with_targets([C]));
     world.run_for(2 * retention_slots * slot_us);
     assert_eq!([A, B, D].map(|index| world.list_outcomes(index).len()), [0, 0, 1]);
-    [partition, wipe].into_iter().for_each(|fault| world.undo_fault(fault));
+    // A start after the retention would excuse the landing. Without one, an alarm follows the replies of a quorum by 30 s.
+    world.undo_fault(partition);
+    world.run_for(45 * SECOND);
+    world.undo_fault(wipe);
     world.run_for(10 * SECOND);
     assert_eq!(get_intent(&world).foreign_at, to_set(&[]));
     finish_run(&mut world);
