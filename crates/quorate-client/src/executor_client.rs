@@ -43,6 +43,15 @@ pub(crate) type GrpcClient = executor_client::ExecutorClient<InterceptedService<
 #[derive(Clone)]
 pub(crate) struct BearerToken(AsciiMetadataValue);
 
+impl BearerToken {
+    fn new(token: &crate::Token) -> Self {
+        let mut value: AsciiMetadataValue =
+            format!("Bearer {}", token.expose_secret()).parse().expect("a token is printable ASCII");
+        value.set_sensitive(true);
+        Self(value)
+    }
+}
+
 impl Interceptor for BearerToken {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
         request.metadata_mut().insert("authorization", self.0.clone());
@@ -108,17 +117,18 @@ impl ExecutorClient {
             }
             _ => return Err(report_url("https with ca_pem, or http on a loopback address")),
         };
-        let mut value: AsciiMetadataValue =
-            format!("Bearer {}", options.token.expose_secret()).parse().expect("a token is printable ASCII");
-        value.set_sensitive(true);
         Ok(Self {
             target: target.clone(),
             transport,
             verifier,
             connector: options.connector.clone(),
             addresses: None,
-            token: BearerToken(value),
+            token: BearerToken::new(&options.token),
         })
+    }
+
+    pub fn with_token(&self, token: &crate::Token) -> Self {
+        Self { token: BearerToken::new(token), ..self.clone() }
     }
 
     pub fn get_name(&self) -> &str {

@@ -127,6 +127,8 @@ pub struct Reloader {
     pub config: ExecutorConfig,
     pub keys: SigningKeys,
     pub authority_key: AuthorityKey,
+    /// The operator's copy of the document, if that or a successor is in force. Its size grows with the number of groups.
+    pub adopted_text: Option<String>,
 }
 
 impl Reloader {
@@ -154,7 +156,8 @@ impl Reloader {
         let mut errors = Vec::new();
         let path = self.config.get_document_path();
         let result = match read_text(&path) {
-            Ok(text) => self.adopt_document(&text)?.with_path(&path),
+            Ok(text) if self.adopted_text.as_ref() == Some(&text) => Ok(()),
+            Ok(text) => self.adopt_document(&text)?.with_path(&path).map(|_| self.adopted_text = Some(text)),
             Err(error) => Err(error),
         };
         errors.extend(result.err());

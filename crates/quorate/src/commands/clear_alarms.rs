@@ -7,7 +7,7 @@ use crate::reports::ClearReport;
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: ClientArguments) -> anyhow::Result<ExitCode> {
-    let report = ClearReport::apply(&arguments.list_executors()?).await;
+    let report = ClearReport::apply(&arguments.discover_groups().await?).await;
     arguments.print_effect(&report, &report);
     Ok(if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

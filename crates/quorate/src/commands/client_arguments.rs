@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use quorate_client::{Client, ClientOptions, ExecutorClient};
+use quorate_client::{Client, ClientOptions, Token};
+
+use crate::reports::ClusterGroups;
 
 /// `quorate dev` writes this file into its directory once the cluster serves.
 const CLUSTER_FILE: &str = "cluster.json";
@@ -48,17 +50,13 @@ impl ClientArguments {
         Ok(ClientOptions::load(&self.find_config_path()?)?)
     }
 
-    /// Returns a client for each executor and each secret that a rotation has replaced, the newest secret first.
-    pub fn list_previous_executors(&self) -> anyhow::Result<Vec<ExecutorClient>> {
-        let (options, mut executors) = (self.load_options()?, Vec::new());
-        for token in quorate_config::load_previous_secrets(&self.find_config_path()?)? {
-            executors.extend(ExecutorClient::list_from_options(&ClientOptions { token, ..options.clone() })?);
-        }
-        Ok(executors)
+    /// Returns the secrets that a rotation has replaced, the newest first.
+    pub fn load_previous_tokens(&self) -> anyhow::Result<Vec<Token>> {
+        Ok(quorate_config::load_previous_secrets(&self.find_config_path()?)?)
     }
 
-    pub fn list_executors(&self) -> anyhow::Result<Vec<ExecutorClient>> {
-        Ok(ExecutorClient::list_from_options(&self.load_options()?)?)
+    pub async fn discover_groups(&self) -> anyhow::Result<ClusterGroups> {
+        ClusterGroups::discover(&self.load_options()?).await
     }
 
     /// Prints the result of a call that has had an effect. A write error must not change the exit code, which reports

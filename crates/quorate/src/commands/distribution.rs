@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, select_all};
-use quorate_config::{AuthorityKey, ClusterDirectory, DocumentReceipt, SignedDocument, Token};
+use quorate_config::{AuthorityKey, ClusterDirectory, DocumentReceipt, GroupId, SignedDocument, Token};
 
 use super::output::print_line;
 
@@ -23,6 +23,7 @@ pub struct Timeout {
 
 #[derive(PartialEq)]
 struct Target {
+    group: GroupId,
     name: String,
     url: String,
     token: Token,
@@ -45,9 +46,10 @@ impl Distribution {
 
     /// Adds the addresses of the directory's present document.
     pub fn add_members(&mut self, cluster: &ClusterDirectory) -> anyhow::Result<()> {
-        for member in cluster.get_document().iter_members() {
+        let groups = cluster.get_document().groups.iter();
+        for (group, member) in groups.flat_map(|group| group.executors.iter().map(|member| (group.name, member))) {
             let url = format!("{}/v1/cluster", member.api_url.trim_end_matches('/'));
-            let target = Target { name: member.name.clone(), url, token: cluster.derive_apply_token(member)? };
+            let target = Target { group, name: member.name.clone(), url, token: cluster.derive_apply_token(member)? };
             if !self.targets.contains(&target) {
                 self.targets.push(target);
             }
@@ -73,26 +75,34 @@ impl Distribution {
         others
     }
 
-    /// Offers `document` until an executor knows that no quorum can lack it. Prints the result, and returns the exit code.
+    /// Offers `document` until an executor of each group knows that no quorum can lack it. Prints the result, and returns the exit code.
     pub async fn distribute_document(&self, document: &SignedDocument, timeout: &Timeout) -> anyhow::Result<ExitCode> {
         let (id, deadline) = (document.get_id(), Instant::now() + Duration::from_secs(timeout.timeout_s.into()));
-        let mut calls = Vec::from_iter(
-            self.targets.iter().map(|target| Box::pin(self.wait_for_members(target, document, deadline))),
-        );
-        let mut problems = Vec::new();
-        while !calls.is_empty() {
-            let (result, _, other_calls) = select_all(calls).await;
-            let Err(problem) = result else {
-                print_line(format_args!("Document {id} is in force, and no quorum lacks it."))?;
-                return Ok(ExitCode::SUCCESS);
-            };
-            problems.push(format!("  {problem:#}"));
-            calls = other_calls;
+        let waits = document.groups.iter().map(|group| self.wait_for_group(group.name, document, deadline));
+        let mut problems = join_all(waits).await.concat();
+        if problems.is_empty() {
+            print_line(format_args!("Document {id} is in force, and no quorum lacks it."))?;
+            return Ok(ExitCode::SUCCESS);
         }
         problems.sort();
         print_line(format_args!("NOT COMPLETE: a quorum may still lack document {id}. Repeat `quorate apply`."))?;
         problems.iter().try_for_each(print_line)?;
         Ok(INCOMPLETE_EXIT_CODE.into())
+    }
+
+    /// Returns nothing once an executor of `group` knows that no quorum can lack `document`, or else each one's problem.
+    async fn wait_for_group(&self, group: GroupId, document: &SignedDocument, deadline: Instant) -> Vec<String> {
+        let targets = self.targets.iter().filter(|target| target.group == group);
+        let mut calls =
+            Vec::from_iter(targets.map(|target| Box::pin(self.wait_for_members(target, document, deadline))));
+        let mut problems = Vec::new();
+        while !calls.is_empty() {
+            let (result, _, other_calls) = select_all(calls).await;
+            let Err(problem) = result else { return Vec::new() };
+            problems.push(format!("  {problem:#}"));
+            calls = other_calls;
+        }
+        problems
     }
 
     async fn wait_for_members(

@@ -5,13 +5,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use quorate_api::proto::{Configuration, ExecutorStatus, FeePayerStatus};
-use quorate_client::{ClientOptions, ExecutorClient};
+use quorate_client::ClientOptions;
 use quorate_config::PublicKey;
 
 use super::cluster_arguments::ClusterArguments;
 use super::key_source::KeySource;
 use super::output::print_line;
-use crate::reports::ClusterStatus;
+use crate::reports::{ClusterGroups, ClusterStatus};
 
 const NEXT_STEP: &str = "Copy executors/NAME to each machine; it takes effect within a second";
 
@@ -68,7 +68,7 @@ impl SlotSource {
         }
         let path =
             self.config.as_ref().context("expected --config FILE, QUORATE_CLIENT_CONFIG or --current-slot SLOT")?;
-        let status = ClusterStatus::collect(&ExecutorClient::list_from_options(&ClientOptions::load(path)?)?).await;
+        let status = ClusterStatus::collect(&ClusterGroups::discover(&ClientOptions::load(path)?).await?).await;
         if let Some(failure) = status.failures.first() {
             bail!("every executor must answer, but {} does not: {}", failure.executor, failure.message);
         }

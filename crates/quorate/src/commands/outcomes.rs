@@ -11,7 +11,7 @@ use quorate_api::limits::MIN_TRIGGERED_AT_MS;
 use quorate_api::parse_intent_id;
 
 use super::client_arguments::ClientArguments;
-use crate::reports::{ExportFilter, ExportFormat, ExportSource, OutcomeWriter};
+use crate::reports::{ClusterExport, ExportFilter, ExportFormat, OutcomeWriter};
 
 const INCOMPLETE_EXIT_CODE: u8 = 3;
 /// An id of `--ids` has no outcome.
@@ -29,19 +29,23 @@ pub struct PeriodArguments {
     /// Only outcomes of the API token with this name.
     #[arg(long, value_name = "NAME")]
     token: Option<String>,
-    /// The executor to read. All have the same rows, in their own order [default: the first that is up to date]
+    /// The executor to read of its group. All have the same rows, in their own order [default: the first that is up to date]
     #[arg(long, value_name = "NAME")]
     executor: Option<String>,
 }
 
 impl PeriodArguments {
-    pub async fn select_source(self, client: &ClientArguments) -> anyhow::Result<ExportSource> {
+    pub async fn select_source(
+        self,
+        client: &ClientArguments,
+        intent_ids: Option<&[String]>,
+    ) -> anyhow::Result<ClusterExport> {
         let Self { since: since_ms, until: until_ms, token, executor } = self;
         if let (Some(since_ms), Some(until_ms)) = (since_ms, until_ms) {
             ensure!(since_ms < until_ms, "--since ({since_ms} ms) must precede --until ({until_ms} ms)");
         }
-        ExportSource::select(client.list_executors()?, executor.as_deref(), ExportFilter { since_ms, until_ms, token })
-            .await
+        let filter = ExportFilter { since_ms, until_ms, token };
+        ClusterExport::select(client.discover_groups().await?, executor.as_deref(), filter, intent_ids).await
     }
 }
 
@@ -87,13 +91,11 @@ fn parse_ids(text: &str) -> anyhow::Result<Vec<String>> {
     Ok(intent_ids)
 }
 
-/// Prints the gaps of `source` and `unused_ids`, and returns the exit code for them.
-pub fn report_gaps(source: &ExportSource, unused_ids: &[String]) -> ExitCode {
-    let (name, gaps) = (source.get_name(), &source.gaps);
-    let notes = unused_ids.iter().map(|intent_id| format!("{name} has no outcome of {intent_id:?}"));
-    let mut notes = notes.chain(gaps.iter().map(|gap| format!("the export from {name} is incomplete: {gap}")));
+/// Prints the gaps of `source` and the notes on `unused_ids`, and returns the exit code for them.
+pub fn report_gaps(source: &ClusterExport, unused_ids: &[String]) -> ExitCode {
+    let gaps = source.list_gaps();
     // The exit code reports the result also if standard error is closed.
-    _ = notes.try_for_each(|note| writeln!(std::io::stderr(), "{note}"));
+    _ = unused_ids.iter().chain(&gaps).try_for_each(|note| writeln!(std::io::stderr(), "{note}"));
     match (gaps.is_empty(), unused_ids.is_empty()) {
         (false, _) => INCOMPLETE_EXIT_CODE.into(),
         (true, false) => UNUSED_EXIT_CODE.into(),
@@ -104,7 +106,7 @@ pub fn report_gaps(source: &ExportSource, unused_ids: &[String]) -> ExitCode {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { client, period, ids, format }: Arguments) -> anyhow::Result<ExitCode> {
     let intent_ids = ids.as_deref().map(read_ids).transpose()?;
-    let mut source = period.select_source(&client).await?;
+    let mut source = period.select_source(&client, intent_ids.as_deref()).await?;
     let mut writer = OutcomeWriter::new(BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, std::io::stdout()), format)?;
     let result = match intent_ids {
         Some(intent_ids) => source.read_ids(&intent_ids, &mut |row| writer.write_outcome(row)).await,
@@ -115,7 +117,7 @@ pub async fn run(Arguments { client, period, ids, format }: Arguments) -> anyhow
     let unused_ids = match result.and_then(|unused_ids| Ok(flushed.map(|()| unused_ids)?)) {
         // The reader, such as `head`, has closed the pipe.
         Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
-            source.gaps.push("its reader has closed the pipe".to_owned());
+            source.add_gap("its reader has closed the pipe");
             Vec::new()
         }
         result => result?,

@@ -7,9 +7,10 @@ use anyhow::{bail, ensure};
 use clap::Args;
 use quorate_api::proto::ExecutorStatus;
 use quorate_client::ExecutorClient;
+use quorate_types::GroupId;
 
 use super::client_arguments::ClientArguments;
-use super::stop::create_command;
+use super::stop::{create_command, create_request};
 use crate::reports::call_all;
 
 #[derive(Args)]
@@ -20,6 +21,9 @@ pub struct Arguments {
     /// the caps forget what only those have counted in the present period.
     #[arg(long, required = true)]
     force: bool,
+    /// The group to recover, if the cluster has several. The others keep serving.
+    #[arg(long, value_name = "NAME")]
+    group: Option<GroupId>,
     /// How long to wait for the epoch record and the blocks.
     #[arg(long, default_value_t = 120)]
     timeout_s: u64,
@@ -34,8 +38,12 @@ async fn list_statuses(executors: &[ExecutorClient]) -> Vec<ExecutorStatus> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { client, timeout_s, .. }: Arguments) -> anyhow::Result<ExitCode> {
-    let mut command = create_command(&client, true)?;
+pub async fn run(Arguments { client, timeout_s, group, .. }: Arguments) -> anyhow::Result<ExitCode> {
+    let mut groups = client.discover_groups().await?.groups;
+    let names = Vec::from_iter(groups.iter().map(|group| group.name));
+    groups.retain(|own| group.is_none_or(|name| name == own.name));
+    ensure!(groups.len() == 1, "--group: expected one of {names:?}");
+    let mut command = create_command(&client, groups, create_request(true)).0.remove(0);
     let statuses = list_statuses(&command.executors).await;
     if let Some(member) = statuses.iter().find(|status| is_synced_member(status)) {
         bail!("{} is an active member with every refusal, so the others start without an override", member.name);

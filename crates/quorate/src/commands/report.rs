@@ -19,14 +19,14 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { client, period, by }: Arguments) -> anyhow::Result<ExitCode> {
-    let (mut source, mut summary) = (period.select_source(&client).await?, OutcomeSummary::new(by));
+    let (mut source, mut summary) = (period.select_source(&client, None).await?, OutcomeSummary::new(by));
     source
         .read_period(&mut |row| {
             summary.add_row(&row);
             Ok(())
         })
         .await?;
-    summary.is_complete = source.gaps.is_empty();
+    summary.is_complete = source.list_gaps().is_empty();
     client.print_result(&summary, &summary)?;
     Ok(report_gaps(&source, &[]))
 }

@@ -8,7 +8,7 @@ use super::client_arguments::ClientArguments;
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: ClientArguments) -> anyhow::Result<ExitCode> {
-    let status = ClusterStatus::collect(&arguments.list_executors()?).await;
+    let status = ClusterStatus::collect(&arguments.discover_groups().await?).await;
     arguments.print_result(&status, &status)?;
     Ok(if status.is_serving { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -1,9 +1,11 @@
 //! Reports that combine the views of all executors, for the command line. `Display` gives text and `Serialize` JSON.
 
 mod alarms;
+mod cluster_export;
 mod explanation;
 mod export;
 mod export_source;
+mod groups;
 mod status;
 mod stop;
 mod summary;
@@ -13,13 +15,15 @@ use std::io::Write;
 use std::time::Duration;
 
 pub use alarms::ClearReport;
+pub use cluster_export::ClusterExport;
 pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote};
 pub use export::{ExportFormat, OutcomeWriter};
-pub use export_source::{ExportFilter, ExportSource};
+pub use export_source::ExportFilter;
+pub use groups::ClusterGroups;
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;
-pub use stop::{StopCommand, StopReport};
+pub use stop::{ClusterStop, StopCommand, StopReport};
 pub use summary::{GroupKey, OutcomeSummary};
 
 use quorate_client::ExecutorClient;

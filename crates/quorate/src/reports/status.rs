@@ -1,6 +1,6 @@
 //! The health of a cluster: `quorate status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -8,35 +8,68 @@ use quorate_api::ErrorCode;
 use quorate_api::proto::{CapStatus, Configuration, ExecutorStatus, Problem};
 use serde::Serialize;
 
-use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};
-use quorate_client::ExecutorClient;
+use super::{ClusterGroups, ExecutorFailure, call_all, format_optional, write_failures, write_table};
+use quorate_client::{ExecutorClient, ExecutorGroup};
+use quorate_types::GroupId;
 
 /// The time in which a change at one executor reaches its peers' health statuses.
 const PROPAGATION_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct ClusterStatus {
-    /// At least one executor judges that a new intent would land.
+    /// At least one executor of each group judges that a new intent would land.
     pub is_serving: bool,
-    /// How many more executors may fail. This and `problems` are the health status of the best-connected executor.
+    /// How many more executors may fail in any group. This and `problems` are the health status of each group's
+    /// best-connected executor.
     pub quorum_margin: Option<i32>,
     pub problems: Vec<Problem>,
     pub executors: Vec<ExecutorStatus>,
     pub failures: Vec<ExecutorFailure>,
+    pub groups: Vec<GroupStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct GroupStatus {
+    pub name: GroupId,
+    pub is_serving: bool,
+    pub quorum_margin: Option<i32>,
+    pub answered_count: usize,
+    /// The group's shares, as its best-connected executor counts them.
+    pub caps: Vec<CapStatus>,
 }
 
 impl ClusterStatus {
-    pub async fn collect(executors: &[ExecutorClient]) -> Self {
-        let status = Self::collect_once(executors).await;
+    pub async fn collect(cluster: &ClusterGroups) -> Self {
+        let statuses = cluster.call_each(Self::collect_group).await;
+        let mut status = statuses.into_iter().reduce(Self::merge).expect("a cluster has a group");
+        status.problems.extend(list_file_problems(&status.executors));
+        status.problems.extend(find_differing_groups(&status.executors));
+        status
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        other.problems.iter().for_each(|problem| merge_problem(&mut self.problems, problem));
+        self.executors.extend(other.executors);
+        self.failures.extend(other.failures);
+        self.groups.extend(other.groups);
+        Self {
+            is_serving: self.is_serving && other.is_serving,
+            quorum_margin: self.quorum_margin.min(other.quorum_margin),
+            ..self
+        }
+    }
+
+    async fn collect_group(group: &ExecutorGroup) -> Self {
+        let status = Self::collect_once(group).await;
         if !status.has_outdated_stop() {
             return status;
         }
         tokio::time::sleep(PROPAGATION_DELAY).await;
-        Self::collect_once(executors).await
+        Self::collect_once(group).await
     }
 
-    async fn collect_once(executors: &[ExecutorClient]) -> Self {
-        let (executors, mut failures) = call_all(executors, ExecutorClient::get_status).await;
+    async fn collect_once(group: &ExecutorGroup) -> Self {
+        let (executors, mut failures) = call_all(&group.executors, ExecutorClient::get_status).await;
         for peer in executors.first().iter().flat_map(|status| &status.peers) {
             let is_listed = executors.iter().any(|status| status.name == peer.name)
                 || failures.iter().any(|failure| failure.executor == peer.name);
@@ -54,10 +87,17 @@ impl ClusterStatus {
         reports
             .filter(|problem| problem.code == "unreachable")
             .for_each(|problem| merge_problem(&mut problems, problem));
-        problems.extend(list_file_problems(&executors));
-        Self {
+        let summary = GroupStatus {
+            name: group.name,
             is_serving: best.is_some_and(is_serving),
             quorum_margin: best.filter(|status| status.is_ready).map(|status| status.quorum_margin),
+            answered_count: executors.len(),
+            caps: best.map(|status| status.caps.clone()).unwrap_or_default(),
+        };
+        Self {
+            is_serving: summary.is_serving,
+            quorum_margin: summary.quorum_margin,
+            groups: vec![summary],
             problems,
             executors,
             failures,
@@ -95,6 +135,9 @@ impl ClusterStatus {
 
     fn list_link_rows(&self) -> impl Iterator<Item = String> {
         let links = self.executors.iter().flat_map(|status| status.peers.iter().map(move |peer| (status, peer)));
+        // The healthy links of many groups would hide the others.
+        let links =
+            links.filter(|(_, peer)| self.groups.len() == 1 || peer.health != "active" || peer.mismatch_count > 0);
         links.map(|(status, peer)| {
             let field = peer.last_mismatch_field.as_ref().map(|field| format!(" (last in {field})"));
             let cells = [
@@ -109,6 +152,36 @@ impl ClusterStatus {
             ];
             cells.join("\t")
         })
+    }
+
+    fn list_group_rows(&self) -> impl Iterator<Item = String> {
+        self.groups.iter().filter(|_| self.groups.len() > 1).map(|group| {
+            let (verdict, margin) = (format_verdict(group.is_serving), format_optional(group.quorum_margin));
+            format!("{}\t{verdict}\t{}\t{margin}", group.name, group.answered_count)
+        })
+    }
+
+    /// With several groups, a cap has a row for each group's share, and one for their sum.
+    fn list_cap_rows(&self) -> Vec<String> {
+        if self.groups.len() == 1 {
+            return self.group_executors(|status| status.caps.iter().map(format_cap).collect()).collect();
+        }
+        let (mut sums, mut rows) = (BTreeMap::<_, CapStatus>::new(), Vec::new());
+        for (name, cap) in self.groups.iter().flat_map(|group| group.caps.iter().map(|cap| (group.name, cap))) {
+            let sum = sums.entry((&cap.name, cap.period_end_s)).or_insert(CapStatus {
+                maximum: 0,
+                spent: 0,
+                reserved: 0,
+                ..cap.clone()
+            });
+            for (total, amount) in
+                [(&mut sum.maximum, cap.maximum), (&mut sum.spent, cap.spent), (&mut sum.reserved, cap.reserved)]
+            {
+                *total = total.saturating_add(amount);
+            }
+            rows.push(format!("{name}\t{}", format_cap(cap)));
+        }
+        sums.values().map(|sum| format!("sum of the groups\t{}", format_cap(sum))).chain(rows).collect()
     }
 
     /// Returns one row for each distinct value that `list_values` gives, with the executors that have it.
@@ -158,6 +231,23 @@ fn list_file_problems(statuses: &[ExecutorStatus]) -> Vec<Problem> {
     problems.into_iter().flatten().collect()
 }
 
+/// Heartbeats compare the configurations only within a group.
+fn find_differing_groups(statuses: &[ExecutorStatus]) -> Option<Problem> {
+    let mut hashes_by_group = BTreeMap::<_, BTreeSet<_>>::new();
+    let get_hash =
+        |status: &ExecutorStatus| status.configuration.as_ref().map(|configuration| configuration.hash.clone());
+    statuses.iter().for_each(|status| _ = hashes_by_group.entry(&status.group).or_default().insert(get_hash(status)));
+    let is_absent_in_a_group =
+        |status: &&ExecutorStatus| hashes_by_group.values().any(|hashes| !hashes.contains(&get_hash(status)));
+    let executors = Vec::from_iter(statuses.iter().filter(is_absent_in_a_group).map(|status| status.name.clone()));
+    let description = "No executor of some other group has its limits, keys and strategies.".to_owned();
+    (!executors.is_empty()).then(|| Problem { code: "groups_differ".to_owned(), description, executors })
+}
+
+fn format_verdict(is_serving: bool) -> &'static str {
+    if is_serving { "serving" } else { "NOT SERVING" }
+}
+
 fn list_configuration(status: &ExecutorStatus) -> Vec<String> {
     let Some(configuration) = &status.configuration else { return Vec::new() };
     let keys = configuration.keys.iter().map(|key| format!("key {key}"));
@@ -177,11 +267,8 @@ fn list_members(status: &ExecutorStatus) -> Vec<String> {
     vec![format!("{}\t{}", status.epoch, Vec::from_iter(status.members.iter().map(describe)).join(", "))]
 }
 
-fn list_caps(status: &ExecutorStatus) -> Vec<String> {
-    let format_cap = |CapStatus { name, maximum, spent, reserved, period_end_s }: &CapStatus| {
-        format!("{name}\t{spent}\t{reserved}\t{maximum}\t{period_end_s}")
-    };
-    status.caps.iter().map(format_cap).collect()
+fn format_cap(CapStatus { name, maximum, spent, reserved, period_end_s }: &CapStatus) -> String {
+    format!("{name}\t{spent}\t{reserved}\t{maximum}\t{period_end_s}")
 }
 
 fn list_notes(status: &ExecutorStatus) -> Vec<String> {
@@ -212,7 +299,7 @@ fn format_milliseconds(value_ms: Option<f64>) -> String {
 impl fmt::Display for ClusterStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (answer_count, total_count) = (self.executors.len(), self.executors.len() + self.failures.len());
-        let verdict = if self.is_serving { "serving" } else { "NOT SERVING" };
+        let verdict = format_verdict(self.is_serving);
         let margin = format_optional(self.quorum_margin);
         write!(formatter, "{verdict}: {answer_count} of {total_count} executors answered, quorum margin {margin}")?;
 
@@ -220,12 +307,13 @@ impl fmt::Display for ClusterStatus {
             .problems
             .iter()
             .map(|Problem { code, description, executors }| format!("{code}\t{}\t{description}", executors.join(", ")));
+        write_table(formatter, "GROUP\tVERDICT\tANSWERED\tMARGIN", self.list_group_rows())?;
         write_table(formatter, "PROBLEM\tEXECUTORS\tMEANING", problem_rows)?;
         write_table(formatter, "EXECUTORS\tNOTE", self.group_executors(list_notes))?;
         let header = "EXECUTOR\tSTATE\tVERSION\tMARGIN\tSLOT\tLAG\tCLOCK\tLEDGER\tOPEN\tSUBMITTED\tFAILED\tREFUSED\tOUTVOTED\tALARMS";
         write_table(formatter, header, self.list_executor_rows())?;
         let header = "EXECUTORS\tCAP\tSPENT\tRESERVED\tMAXIMUM\tPERIOD ENDS, UNIX TIME";
-        write_table(formatter, header, self.group_executors(list_caps))?;
+        write_table(formatter, header, self.list_cap_rows().into_iter())?;
         write_table(formatter, "EXECUTORS\tEPOCH\tMEMBERS", self.group_executors(list_members))?;
         write_table(formatter, "EXECUTORS\tCONFIGURATION", self.group_executors(list_configuration))?;
         let header = "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR";
@@ -237,6 +325,19 @@ impl fmt::Display for ClusterStatus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn configuration_that_another_group_lacks_is_a_problem() {
+        let create_status = |(group, hash): (&str, &str)| ExecutorStatus {
+            name: format!("{group}/{hash}"),
+            group: group.into(),
+            configuration: Some(Configuration { hash: hash.into(), ..Configuration::default() }),
+            ..ExecutorStatus::default()
+        };
+        let statuses = [("g0", "old"), ("g0", "new"), ("g1", "old")].map(create_status);
+        assert_eq!(find_differing_groups(&statuses[..2]), None);
+        assert_eq!(find_differing_groups(&statuses).unwrap().executors, ["g0/new"]);
+    }
 
     #[test]
     fn executor_with_other_tokens_or_an_invalid_file_is_a_problem() {

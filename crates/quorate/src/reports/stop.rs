@@ -7,10 +7,12 @@ use quorate_api::proto::{SetStoppedRequest, StopState};
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 
+use super::groups::UNKNOWN_GROUPS_MESSAGE;
 use super::{
     ExecutorFailure, STOP_TIMEOUT, call_all_with_timeout, call_with_timeout, find_unlisted_executors, write_failures,
 };
-use quorate_client::ExecutorClient;
+use quorate_client::{ExecutorClient, Token};
+use quorate_types::GroupId;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -18,28 +20,69 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 pub struct StopReport {
     /// The state that was requested.
     pub is_stopped: bool,
-    /// A majority confirmed. After a stop the others cannot form a quorum; after a resume these can.
+    /// A majority of each group confirmed. After a stop the others cannot form a quorum; after a resume these can.
     pub is_effective: bool,
     /// Every member has stored the stop, and nothing lands any more.
     pub is_final: bool,
     pub confirmed_by: Vec<String>,
     pub failures: Vec<ExecutorFailure>,
+    /// With several groups: those in which no majority confirmed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unconfirmed_groups: Vec<GroupId>,
+    /// As the executors report it.
+    #[serde(skip)]
+    group_count: u32,
 }
 
-/// The calls of one operator's command.
+/// The calls of one operator's command, at every group.
+pub struct ClusterStop(pub Vec<StopCommand>);
+
+impl ClusterStop {
+    pub async fn apply(&self) -> StopReport {
+        let reports = futures::future::join_all(self.0.iter().map(StopCommand::apply)).await;
+        let unconfirmed = self.0.iter().zip(&reports).filter(|(_, report)| !report.is_effective && reports.len() > 1);
+        let unconfirmed_groups = unconfirmed.map(|(command, _)| command.group).collect();
+        let mut merged = reports.into_iter().reduce(StopReport::merge).expect("a cluster has a group");
+        if merged.group_count as usize > self.0.len() {
+            (merged.is_effective, merged.is_final) = (false, false);
+            let (executor, code) = ("the other groups".to_owned(), ErrorCode::Unreachable.to_code().to_owned());
+            merged.failures.push(ExecutorFailure { executor, code, message: UNKNOWN_GROUPS_MESSAGE.to_owned() });
+        }
+        StopReport { unconfirmed_groups, ..merged }
+    }
+
+    /// Returns false unless the stop of every group is final within `timeout`.
+    pub async fn wait_until_final(&self, timeout: Duration) -> bool {
+        let waits = self.0.iter().map(|command| command.repeat_until(timeout, async |_, state| state.is_final));
+        futures::future::join_all(waits).await.into_iter().all(|is_final| is_final)
+    }
+}
+
+impl StopReport {
+    fn merge(mut self, other: Self) -> Self {
+        self.is_effective &= other.is_effective;
+        self.is_final &= other.is_final;
+        self.confirmed_by.extend(other.confirmed_by);
+        self.failures.extend(other.failures);
+        Self { group_count: self.group_count.max(other.group_count), ..self }
+    }
+}
+
+/// Its calls at one group.
 pub struct StopCommand {
+    pub group: GroupId,
     pub executors: Vec<ExecutorClient>,
-    /// An executor that rejects the token is called through those of these that have its name, in their order.
-    pub fallbacks: Vec<ExecutorClient>,
+    /// An executor that rejects the token is called with these, in their order.
+    pub previous_tokens: Vec<Token>,
     pub request: SetStoppedRequest,
 }
 
 impl StopCommand {
     async fn call_executor(&self, executor: &ExecutorClient) -> Result<StopState, ApiError> {
         let mut result = executor.send_stop_request(self.request).await;
-        for fallback in self.fallbacks.iter().filter(|fallback| fallback.get_name() == executor.get_name()) {
+        for token in &self.previous_tokens {
             if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::Unauthenticated)) {
-                result = fallback.send_stop_request(self.request).await;
+                result = executor.with_token(token).send_stop_request(self.request).await;
             }
         }
         result
@@ -66,13 +109,22 @@ impl StopCommand {
         let (states, mut failures) = call_all_with_timeout(&self.executors, STOP_TIMEOUT, call).await;
         let is_final = states.iter().any(|state| state.is_final);
         let quorum_size = states.first().map(|state| state.quorum_size);
+        let group_count = states.iter().map(|state| state.group_count).max().unwrap_or(0);
         let mut confirmed_by: Vec<String> = states.into_iter().map(|state| state.executor).collect();
         // Two endpoints of a wrong configuration may reach one executor.
         confirmed_by.sort();
         confirmed_by.dedup();
         let is_effective = quorum_size.is_some_and(|size| confirmed_by.len() >= size as usize);
         failures.extend(find_unlisted_executors(confirmed_by.len(), &failures, quorum_size.unwrap_or(0)));
-        StopReport { is_stopped: self.request.is_stopped, is_effective, is_final, confirmed_by, failures }
+        StopReport {
+            is_stopped: self.request.is_stopped,
+            is_effective,
+            is_final,
+            confirmed_by,
+            failures,
+            unconfirmed_groups: Vec::new(),
+            group_count,
+        }
     }
 }
 
@@ -86,6 +138,9 @@ impl fmt::Display for StopReport {
         };
         let names = if self.confirmed_by.is_empty() { "no executor".to_owned() } else { self.confirmed_by.join(", ") };
         write!(formatter, "{verdict}: confirmed by {names}")?;
+        if !self.unconfirmed_groups.is_empty() {
+            write!(formatter, "\nNo majority has confirmed in the groups {:?}.", self.unconfirmed_groups)?;
+        }
         write_failures(formatter, &self.failures)
     }
 }

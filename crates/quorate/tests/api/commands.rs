@@ -1,8 +1,8 @@
 //! `submit`, `status`, `explain`, `settle`, `stop` and `resume`.
 
-use quorate::reports::{ClearReport, ClusterStatus, StopCommand};
+use quorate::reports::{ClearReport, ClusterGroups, ClusterStatus, StopCommand};
 use quorate_api::proto::SetStoppedRequest;
-use quorate_client::{ClientOptions, ExecutorClient};
+use quorate_client::{ClientOptions, ExecutorGroup};
 use quorate_cluster::FaultKind;
 use serde_json::{Value, json};
 
@@ -66,13 +66,15 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
     assert_eq!(cluster.list_sent_signatures("a"), [""; 0]);
 
     let options = ClientOptions::from_config(&cluster.cluster.get_client_config(0).unwrap()).unwrap();
-    let three_executors = &ExecutorClient::list_from_options(&options).unwrap()[..3];
+    let mut three_executors = ClusterGroups::discover(&options).await.unwrap();
+    three_executors.groups[0].executors.truncate(3);
+    let ExecutorGroup { name: group, executors } = three_executors.groups[0].clone();
     let request = SetStoppedRequest { is_stopped: true, ..SetStoppedRequest::default() };
-    let command = StopCommand { executors: three_executors.to_vec(), fallbacks: Vec::new(), request };
+    let command = StopCommand { group, executors, previous_tokens: Vec::new(), request };
     let failures = command.apply().await.failures;
     assert!(failures.iter().any(|failure| failure.message.contains("3 of the cluster's 5")), "{failures:?}");
-    assert_eq!(ClearReport::apply(three_executors).await.failures, failures);
-    assert_eq!(ClusterStatus::collect(three_executors).await.failures.len(), 2);
+    assert_eq!(ClearReport::apply(&three_executors).await.failures, failures);
+    assert_eq!(ClusterStatus::collect(&three_executors).await.failures.len(), 2);
     assert_eq!(cluster.run_command(&["resume"]).0, 0);
     assert_eq!(submit_example(&cluster, "a", "liquidation").1["status"], "submitted");
 

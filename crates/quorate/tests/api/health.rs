@@ -154,7 +154,7 @@ async fn remote_divergent_executor_reports_itself_and_leaves_the_margin() {
 
 /// Signs a transfer with the fee payer's key file, sends it past the executors, and returns its signature. `other_payer`
 /// pays the fee instead, and `recipient` is the last key.
-async fn send_transfer(cluster: &TestCluster, other_payer: Option<FeePayer>, recipient: [u8; 32]) -> String {
+pub async fn send_transfer(cluster: &TestCluster, other_payer: Option<FeePayer>, recipient: [u8; 32]) -> String {
     let config = cluster.cluster.get_executor_config(0);
     let keypair = config.fee_payers[0].load_keypair(&config.base_directory).unwrap();
     let signers: Vec<_> = other_payer.into_iter().chain([FeePayer::from_seed(*keypair.expose_secret())]).collect();

@@ -10,6 +10,7 @@ mod exports;
 mod failover;
 mod faults;
 mod fee_payers;
+mod groups;
 mod health;
 mod intents;
 mod refusals;

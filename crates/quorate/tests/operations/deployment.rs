@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use quorate::reports::ClusterStatus;
+use quorate::reports::{ClusterGroups, ClusterStatus};
+use quorate_client::ClientOptions;
 use quorate_client::proto::ExecutorStatus;
-use quorate_client::{ClientOptions, ExecutorClient};
 use quorate_cluster::ClusterPermit;
 use quorate_cluster::emulator::PortAllocator;
 use quorate_config::ExecutorFile;
@@ -238,8 +238,8 @@ impl Deployment {
 
     /// Returns the status of each executor that answers.
     pub async fn collect_statuses(&self) -> Vec<ExecutorStatus> {
-        let executors = ExecutorClient::list_from_options(&self.load_client_options("operator")).unwrap();
-        ClusterStatus::collect(&executors).await.executors
+        let cluster = ClusterGroups::discover(&self.load_client_options("operator")).await.unwrap();
+        ClusterStatus::collect(&cluster).await.executors
     }
 
     /// Waits until every running executor is ready and counts every other one as healthy.
