@@ -881,6 +881,9 @@ components:
           type: array
           description: The members that the executor does not know to have its document.
           items: { type: string }
+        is_intact_member:
+          description: The executor is an active, synced member with the whole history.
+          type: boolean
         max_cluster_version: { type: integer, minimum: 0 }
         newest_slot: { type: integer, minimum: 0 }
     Configuration:

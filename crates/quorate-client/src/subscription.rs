@@ -156,7 +156,10 @@ impl GroupReader {
         let candidates =
             executors.iter().filter(|executor| !self.failed_names.iter().any(|name| name == executor.get_name()));
         let executor = candidates.min_by_key(|executor| executor.get_name() != self.position.cursor.executor)?;
-        let request = self.position.create_request(executor.get_name(), self.token.clone());
+        // Without a document, the seeds stand for all groups.
+        let group = self.routes.load().document.is_some().then(|| self.name.to_string());
+        let request =
+            StreamOutcomesRequest { group, ..self.position.create_request(executor.get_name(), self.token.clone()) };
         Some((executor.clone(), executor.subscribe_matching_outcomes(request), Instant::now()))
     }
 }

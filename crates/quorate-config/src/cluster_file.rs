@@ -115,7 +115,8 @@ impl ClusterFile {
     pub fn format_text(configs: &[ExecutorConfig]) -> Result<String, ConfigError> {
         let (document, topology) = (&configs[0].document, TopologyFile::from(configs[0].topology.clone()));
         let create_entry = |(name, region): (String, Region)| {
-            let configs = configs.iter().filter(|config| config.get_region_name(config.get_own_index()) == name);
+            let configs =
+                configs.iter().filter(|config| config.topology.find_listing(config.get_own_index()).0 == name);
             let machines = configs.map(ExecutorConfig::describe_machine).collect();
             (name, RegionEntry { ledger_rtt_ms: region.ledger_rtt_ms, ledger: None, machines })
         };
@@ -147,12 +148,16 @@ impl ClusterFile {
             let executor_count = entry.machines.iter().filter(|machine| machine.group == group).count();
             (name.clone(), Region { executor_count, ledger_rtt_ms: entry.ledger_rtt_ms })
         };
-        Topology::try_from(TopologyFile {
+        let topology = Topology::try_from(TopologyFile {
             name: self.name.clone().unwrap_or_else(|| "cluster".to_owned()),
             local_rtt_ms: self.local_rtt_ms.unwrap_or(DEFAULT_LOCAL_RTT_MS),
             regions: self.regions.iter().map(to_region).collect(),
             links: self.links.clone(),
-        })
+            moves: Vec::new(),
+        })?;
+        let mut regions =
+            (0..).zip(self.get_machines(group)).filter_map(|(index, own)| Some((index, own.region.as_ref()?)));
+        regions.try_fold(topology, |topology, (index, region)| topology.move_executor(index, region))
     }
 
     /// Returns the machines of `group` by executor index.
@@ -227,6 +232,12 @@ impl ExecutorConfig {
     pub(crate) fn describe_machine(&self) -> Machine {
         let member = self.document.iter_members().find(|member| member.name == self.name);
         let addresses = member.expect("new() found the name").get_addresses();
-        Machine { group: self.ownership.group, ..Machine::from_addresses(&addresses, self.listen.peer.ip()) }
+        let (index, group) = (self.get_own_index(), self.ownership.group);
+        let region = Some(self.get_region_name(index)).filter(|&name| name != self.topology.find_listing(index).0);
+        Machine {
+            group,
+            region: region.map(str::to_owned),
+            ..Machine::from_addresses(&addresses, self.listen.peer.ip())
+        }
     }
 }

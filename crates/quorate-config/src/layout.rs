@@ -58,6 +58,11 @@ impl ClusterLayout {
         self.root.join(AUTHORITY).join("client-ca.pem")
     }
 
+    /// It exists from the signing of a replacement until its command has succeeded.
+    pub(crate) fn get_replacement_path(&self, executor_name: &str) -> PathBuf {
+        self.root.join(AUTHORITY).join(format!("replacing-{executor_name}.toml"))
+    }
+
     pub(crate) fn get_replaced_machines_path(&self) -> PathBuf {
         self.root.join(AUTHORITY).join("replaced-machines.txt")
     }

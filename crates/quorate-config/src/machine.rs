@@ -25,6 +25,8 @@ pub struct Machine {
     pub address: Host,
     #[serde(default, skip_serializing_if = "GroupId::is_first")]
     pub group: GroupId,
+    /// The region in which the machine runs, if that is not the one that lists it.
+    pub region: Option<String>,
     /// The local address to bind, if `address` is translated on the way.
     pub listen_address: Option<IpAddr>,
     /// A DNS name that bots use instead of `address`.
@@ -48,6 +50,7 @@ impl Machine {
         Self {
             address,
             group: GroupId::FIRST,
+            region: None,
             listen_address: None,
             api_host: None,
             loopback_tls: false,

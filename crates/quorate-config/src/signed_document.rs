@@ -152,4 +152,7 @@ pub struct DocumentReceipt {
     /// The newest `cluster_version` that the executor's binary supports.
     pub max_cluster_version: u8,
     pub newest_slot: u64,
+    /// The executor is an active, synced member, and its disk has the whole history.
+    #[serde(default)]
+    pub is_intact_member: bool,
 }

@@ -42,6 +42,16 @@ pub(crate) struct TopologyFile {
     pub regions: IndexMap<String, Region>,
     #[serde(default, rename = "link")]
     pub links: Vec<Link>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moves: Vec<Move>,
+}
+
+/// An executor that runs in another region than the one that gives it its name and its index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Move {
+    pub executor_index: ExecutorIndex,
+    pub region: String,
 }
 
 /// A validated topology. Regions are indexed in file order, executors by region and then by number.
@@ -89,6 +99,25 @@ impl Topology {
     /// Returns this topology for `group`. In any group but the first, an executor's name starts with the group's.
     pub fn with_group(&self, group: GroupId) -> Self {
         Self { group, executor_names: list_executor_names(&self.file, group), ..self.clone() }
+    }
+
+    /// Returns this topology with `executor` in `region`. Its name and its index stay.
+    pub fn move_executor(&self, executor: ExecutorIndex, region: &str) -> Result<Self, ConfigError> {
+        let mut file = self.file.clone();
+        file.moves.retain(|entry| entry.executor_index != executor);
+        if region != self.find_listing(executor).0 {
+            file.moves.push(Move { executor_index: executor, region: region.to_owned() });
+            file.moves.sort_by_key(|entry| entry.executor_index);
+        }
+        Ok(Self::try_from(file)?.with_group(self.group))
+    }
+
+    /// Returns the region that lists `executor`, wherever it runs, and its position in that list.
+    pub(crate) fn find_listing(&self, executor: ExecutorIndex) -> (&str, usize) {
+        let regions = self.file.regions.iter();
+        let mut listings =
+            regions.flat_map(|(name, region)| (0..region.executor_count).map(|number| (name.as_str(), number)));
+        listings.nth(executor).expect("executor is below the executor count")
     }
 
     pub fn get_group(&self) -> GroupId {
@@ -203,6 +232,12 @@ impl TryFrom<TopologyFile> for Topology {
         let key = "executor_count of all regions";
         check_value([3, 5, 7].contains(&executor_count), key, executor_count, "expected 3, 5 or 7")?;
         check_unique("name of a region or executor", file.regions.keys().chain(&executor_names))?;
+        for Move { executor_index, region } in &file.moves {
+            check_range("moves.executor_index", *executor_index, 0..=executor_count - 1)?;
+            executor_region_indexes[*executor_index] = file.regions.get_index_of(region).ok_or_else(|| {
+                ConfigError::from_value("region", region, format_args!("expected one of {:?}", file.regions.keys()))
+            })?;
+        }
         let delays_ms = compute_delays_ms(&file)?;
         Ok(Self { file, group: GroupId::FIRST, executor_names, executor_region_indexes, delays_ms })
     }

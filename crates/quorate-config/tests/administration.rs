@@ -159,6 +159,36 @@ fn a_replaced_machine_gets_new_keys_and_no_formatted_directory() {
 }
 
 #[test]
+fn a_moved_executor_keeps_its_name_and_its_index() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let create_machine = |address: &str, region: Option<&str>| Machine {
+        region: region.map(str::to_owned),
+        ..Machine::from_address(address.parse().unwrap())
+    };
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    assert_error(cluster.replace_machine("us-east-1", &create_machine("10.3.0.9", Some("mars"))), "region = \"mars\"");
+    let steps = [("10.3.0.9", Some("ap-northeast"), 4), ("10.3.0.8", None, 4), ("10.1.0.9", Some("us-east"), 1)];
+    for (address, region, neighbor_index) in steps {
+        let machine = create_machine(address, region);
+        cluster.replace_machine("us-east-1", &machine).unwrap();
+        let topology = cluster.get_configs()[2].topology.clone();
+        assert_eq!(topology.get_executor_names(), initialized.configs[0].topology.get_executor_names());
+        assert_eq!(topology.get_region_index(0), topology.get_region_index(neighbor_index), "address={address}");
+        assert!(cluster.read_pending_changes().unwrap().changes.is_empty());
+
+        drop(cluster);
+        fs::remove_file(directory.path().join("cluster.toml")).unwrap();
+        cluster = ClusterDirectory::open(directory.path()).unwrap();
+        assert!(cluster.read_pending_changes().unwrap().changes.is_empty());
+        assert!(cluster.is_replacing("us-east-1", &machine).unwrap());
+        assert!(!cluster.is_replacing("us-east-1", &create_machine("10.1.0.7", region)).unwrap());
+        cluster.end_replacement("us-east-1").unwrap();
+        assert!(!cluster.is_replacing("us-east-1", &machine).unwrap());
+    }
+    assert_eq!(cluster.get_configs()[0].topology, initialized.configs[0].topology);
+}
+
+#[test]
 fn a_directory_without_a_whole_cluster_is_refused() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
     assert_error(ClusterDirectory::open(&directory.path().join("clients")), "quorate init");

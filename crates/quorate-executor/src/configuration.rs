@@ -162,8 +162,13 @@ impl Reloader {
         };
         errors.extend(result.err());
         errors.extend(self.reload_keys().err());
-        if self.config.topology != self.initial_config.topology {
-            errors.push(ConfigError::from_message("a change of the round trips needs a restart"));
+        let own_index = self.config.get_own_index();
+        let [location, initial_location] = [&self.config, &*self.initial_config]
+            .map(|config| (config.get_region_name(own_index), config.topology.get_ledger_delay_ms(own_index)));
+        if location != initial_location {
+            errors.push(ConfigError::from_message(
+                "a change of the executor's region or its ledger_rtt_ms needs a restart",
+            ));
         }
         let error = errors.iter().map(ConfigError::to_string).reduce(|first, next| first + "; " + &next);
         if let Some(error) = error.as_ref().filter(|_| error != self.get_configuration().get_status().reload_error) {
@@ -238,6 +243,9 @@ impl Reloader {
             solana.set_watch_rules(&config.document.watch_rules);
         }
         self.forwarder.iter().for_each(|forwarder| forwarder.set_config(&config));
+        if config.topology != self.config.topology {
+            self.node.set_cluster(config.create_cluster());
+        }
         self.config = config;
         self.publish_status(self.get_configuration().get_status().reload_error.clone());
         self.node.set_document(convert_document(&self.config.document));

@@ -223,13 +223,15 @@ impl Engine for ExecutorEngine {
         let result = driver.configuration.offer_document(bytes).recv_timeout(STATUS_TIMEOUT).ok()?;
         let document = Arc::clone(&driver.configuration.get_status().config.document);
         let awaited = futures::executor::block_on(self.node.await_document(document.get_id()));
+        let NodeState { newest_slot, is_intact_member, .. } = *self.state_sender.borrow();
         let is_in_force = result.as_ref().is_ok_and(|offered| offered.get_id() == document.get_id());
         Some(DocumentReceipt {
             other_document: (!is_in_force).then(|| document.to_text()),
             error: result.err().map(|error| error.to_string()),
             awaited_executors: awaited.iter().map(|index| self.config.executors[index].name.clone()).collect(),
             max_cluster_version: ClusterVersion::NEWEST.0,
-            newest_slot: self.state_sender.borrow().newest_slot,
+            newest_slot,
+            is_intact_member,
         })
     }
 

@@ -179,7 +179,7 @@ impl StatusSources<'_> {
         let reported_field = reported_index.and_then(|index| Fingerprint::FIELD_NAMES.get(usize::from(index)).copied());
         PeerStatus {
             name: self.config.topology.get_executor_names()[peer].clone(),
-            region: self.config.get_region_name(peer).to_owned(),
+            region: self.node.get_driver().configuration.get_status().config.get_region_name(peer).to_owned(),
             health: self.health.conditions[peer].to_state().to_owned(),
             configuration_hash: (!self.tracker.get_view().inactive.contains(peer))
                 .then(|| hex::encode(status.heartbeat.health.configuration_hash)),

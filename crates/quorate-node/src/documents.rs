@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorate_rules::DocumentId;
 use quorate_types::ExecutorSet;
-use quorate_wire::HeldDocument;
+use quorate_wire::{Cluster, HeldDocument};
 
 use crate::{Driver, Node, RouterInput};
 
@@ -12,6 +12,11 @@ impl<D: Driver> Node<D> {
     /// The driver calls this before the router's first pass, and after it has adopted a document.
     pub fn set_document(&self, document: Arc<HeldDocument>) {
         self.driver.send_to_router(&mut vec![RouterInput::Document(document)]);
+    }
+
+    /// Puts the regions and delays of `cluster` in force. Safety does not depend on them, so executors need not switch at once.
+    pub fn set_cluster(&self, cluster: Cluster) {
+        self.cluster.replace(Arc::new(cluster));
     }
 
     /// Returns the members that are not known to have document `id`. Once there is none, no quorum can lack it again. A

@@ -15,6 +15,7 @@ mod block_scanner;
 mod builds;
 mod checkpoint;
 mod client;
+mod current_cluster;
 mod default_pin;
 mod documents;
 mod driver;
@@ -107,7 +108,7 @@ impl NodeSettings {
 /// The state that the workers, the router and the tasks of one executor publish to each other.
 pub struct Node<D> {
     driver: D,
-    cluster: Arc<Cluster>,
+    cluster: current_cluster::CurrentCluster,
     settings: NodeSettings,
     view: ArcSwap<View>,
     fee_payers: ArcSwap<FeePayerLists>,
@@ -158,7 +159,7 @@ impl<D: Driver> Node<D> {
         };
         let node = Self {
             driver,
-            cluster,
+            cluster: current_cluster::CurrentCluster::new(cluster),
             settings,
             view: ArcSwap::from_pointee(view),
             fee_payers: ArcSwap::default(),

@@ -71,7 +71,7 @@ pub struct FrameRouter<D: Driver, C> {
 impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     /// `nonce` is random, and tells this start from any other of the same disk.
     pub fn new(node: Arc<Node<D>>, channel: C, replay: Replay, nonce: u64) -> Self {
-        let cluster = Arc::clone(&node.cluster);
+        let cluster = Arc::clone(node.cluster.get_shared());
         let mut router = Self {
             channel,
             documents: DocumentGossip::new(cluster.get_own_index(), cluster.peers),
@@ -391,6 +391,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             outcome_count: store.synced_count,
         };
         self.advanced_us = driver.get_monotonic_us();
+        self.tracker.set_cluster(node.cluster.get_shared());
         self.tracker.advance_state(self.advanced_us, &local);
         node.is_disk_complete.store(self.tracker.get_persistent_state().is_complete, Ordering::Relaxed);
         node.last_logged_slot.store(self.tracker.get_last_logged_slot(), Ordering::Relaxed);
@@ -448,6 +449,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             has_history_gap: self.node.get_gap_end_slot().is_some(),
             has_quorum,
             is_stopped: self.node.driver.is_stopped(),
+            is_intact_member: self.tracker.is_intact_member(),
             document_version: self.documents.get_document().lineage.id.version,
             is_slow: cluster.find_quorum_delay_us(view.inactive).is_some()
                 && (!has_quorum

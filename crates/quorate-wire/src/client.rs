@@ -25,6 +25,8 @@ pub struct NodeState {
     /// This executor hears a quorum, but its own requests or votes are delayed, and not by a general overload.
     pub is_slow: bool,
     pub document_version: u64,
+    /// It is an active, synced member, and would count as one after a restart. A replacement needs a quorum of such peers.
+    pub is_intact_member: bool,
 }
 
 /// A copy of a request that its client has sent to another executor. If no peer forwards the intent in time, `waiter`

@@ -47,7 +47,7 @@ fn an_operator_creates_and_changes_a_cluster() {
     run(&format!("fee-payer retire {old_address} --current-slot 1200")).unwrap();
     assert_eq!(run("fee-payer list").unwrap(), format!("{new_address} default from slot 1150\n"));
 
-    run("replace ap-northeast-1 --address 10.3.0.9").unwrap();
+    run("replace ap-northeast-1 --address 10.3.0.9 --offline").unwrap();
     let client = fs::read_to_string(directory.path().join("cluster/clients/rebalancer/client.toml")).unwrap();
     assert!(client.contains("https://10.3.0.9:7400"), "{client}");
 }
@@ -56,7 +56,7 @@ fn an_operator_creates_and_changes_a_cluster() {
 fn commands_succeed_after_their_reader_has_closed_the_pipe() {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("cluster.toml"), include_str!("../../../deploy/cluster.toml")).unwrap();
-    let replace = "replace ap-northeast-1 --address 10.3.0.9";
+    let replace = "replace ap-northeast-1 --address 10.3.0.9 --offline";
     for arguments in ["init --cluster-file cluster.toml", "token list", "fee-payer list", "authority add", replace] {
         let (_, writer) = std::io::pipe().unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));

@@ -98,7 +98,9 @@ async function* followGroup(
       await backoff.waitForNextAttempt(createUnreachableError(""), signal);
       continue;
     }
-    const [{ name }, request] = [target, position.createRequest(target.name, token)];
+    const { name, machineName } = target;
+    // Without a document, the seeds stand for all groups.
+    const request = { ...position.createRequest(name, token), group: machineName && group };
     let progressAt = monotonicClock.getTimeMs();
     try {
       for await (const page of new Transport(target, options).sendRequest(Executor.method.streamOutcomes, request, signal)) {

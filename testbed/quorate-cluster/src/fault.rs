@@ -60,11 +60,13 @@ pub enum FaultKind {
     Clone { peers: Vec<String> },
     /// Cuts a new random set of the targets from the other executors every `period_ms`. Just a quorum stays connected.
     RotatingPartition { period_ms: f64 },
+    /// `quorate replace`: a process with a new address, new keys and an empty disk takes over. It is never undone.
+    Replace,
 }
 
 impl FaultKind {
     /// The values of the key `kind`.
-    pub const NAMES: [&'static str; 20] = [
+    pub const NAMES: [&'static str; 21] = [
         "kill",
         "power_loss",
         "wipe",
@@ -85,6 +87,7 @@ impl FaultKind {
         "ledger_delay",
         "clone",
         "rotating_partition",
+        "replace",
     ];
 
     /// Whether a workload may have the fault. The history checker cannot judge a run with the others.
@@ -94,7 +97,7 @@ impl FaultKind {
 
     /// Whether the targets are down while the fault is active.
     pub fn kills_targets(&self) -> bool {
-        matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::Rollback { .. })
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::Rollback { .. } | Self::Replace)
     }
 
     /// Whether the fault works only on executors that were started with the shim.
@@ -122,6 +125,7 @@ impl FaultKind {
             "wipe" => Self::Wipe,
             // A negative time lies in the warm-up.
             "rollback" => Self::Rollback { snapshot_at_s: fields.take_number("snapshot_at_s", -1e9..=1e9)? },
+            "replace" => Self::Replace,
             "pause" => Self::Pause,
             "partition" => Self::Partition { one_way: fields.take_flag("one_way")? },
             "link_partition" => Self::LinkPartition { peers: fields.take_names("peers")? },
@@ -224,6 +228,10 @@ impl TryFrom<Map<String, Value>> for ScheduledFault {
         let at_s = fields.take_number("at_s", TIME_RANGE_S)?;
         let duration_s = fields.take_optional_number("duration_s", TIME_RANGE_S)?;
         let fault = Fault::try_from(fields.0)?;
+        ensure!(
+            fault.kind != FaultKind::Replace || duration_s.is_none(),
+            "fault replace is never undone, and takes no duration_s"
+        );
         if let FaultKind::Rollback { snapshot_at_s } = fault.kind {
             ensure!(snapshot_at_s <= at_s, "invalid fault: snapshot_at_s={snapshot_at_s} is after at_s={at_s}");
         }
@@ -292,7 +300,8 @@ mod tests {
                 _ => "",
             };
             let targets = if matches!(name, "ledger_loss" | "ledger_delay") { "" } else { "targets = ['a-1']" };
-            let scheduled = parse_fault(&format!("duration_s = 0.5; kind = '{name}'; {targets}; {keys}")).unwrap();
+            let duration = if name == "replace" { "" } else { "duration_s = 0.5" };
+            let scheduled = parse_fault(&format!("{duration}; kind = '{name}'; {targets}; {keys}")).unwrap();
             assert!(scheduled.fault.to_string().starts_with(name));
             let json = serde_json::to_string(&scheduled).unwrap();
             assert_eq!(serde_json::from_str::<ScheduledFault>(&json).unwrap(), scheduled, "json={json}");
@@ -307,6 +316,7 @@ mod tests {
             ("kind = 'kill'; targets = []", "targets=[]"),
             ("kind = 'kill'; targets = ['a']; delay_ms = 3", "delay_ms=3"),
             ("kind = 'kill'; targets = ['a']; duration_s = -1", "duration_s=-1"),
+            ("kind = 'replace'; targets = ['a']; duration_s = 1", "duration_s"),
             ("kind = 'feed_lag'; targets = ['a']", "`delay_ms`"),
             ("kind = 'feed_lag'; targets = ['a']; delay_ms = 'long'", "delay_ms=\"long\""),
             ("kind = 'feed_lag'; targets = ['a']; delay_ms = nan", "delay_ms="),

@@ -15,8 +15,8 @@ mod timeline;
 pub use crate::emulator::{DroppedSubmission, Lateness, TrafficClass};
 pub use active_fault::{FaultId, check_fault};
 pub use cluster::{
-    CloneDescription, ClusterDescription, ClusterOptions, CpuPlan, ExecutorDescription, LedgerDescription,
-    LocalCluster, PlannedLoad, ProcessRole, ProcessUsage, ValidatorOptions,
+    ApiAddresses, CloneDescription, ClusterDescription, ClusterOptions, CpuPlan, ExecutorDescription,
+    LedgerDescription, LocalCluster, PlannedLoad, ProcessRole, ProcessUsage, ValidatorOptions,
 };
 pub use fault::{Fault, FaultKind, ScheduledFault};
 pub use groups::{ExecutorNumber, ExecutorNumbers, Groups};

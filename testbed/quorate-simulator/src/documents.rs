@@ -23,6 +23,8 @@ pub struct DocumentHistory {
     /// Each time at which an executor found that no member lacks a document.
     pub applied: Vec<(u64, DocumentId)>,
     pub holdings: Vec<Holding>,
+    /// How many of `signed` replace a machine.
+    pub replacement_count: usize,
 }
 
 /// The document of an executor at a moment when it became able to vote, or to serve as a synced source.
@@ -123,9 +125,10 @@ impl World {
                 return Err(format!("document {id} has only the holders {:?}", self.find_document_holders(id)));
             }
             self.restart_exited_executors();
-            // One executor suffices, because the others download the document.
+            // One executor suffices, because the others download the document, unless they lack its key.
+            let target_count = if self.get_history().documents.replacement_count > 0 { all.len() } else { 1 };
             self.offer_last_document(
-                all.iter().find(|&index| self.find_process(index).is_some()).into_iter().collect(),
+                all.iter().filter(|&index| self.find_process(index).is_some()).take(target_count).collect(),
             );
             self.run_for(crate::SECOND / 2);
         }

@@ -21,6 +21,7 @@ mod ledger;
 pub mod load;
 pub mod model;
 mod pins;
+mod replacements;
 mod scenario;
 mod settings;
 pub mod study;

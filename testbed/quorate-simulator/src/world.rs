@@ -1,6 +1,8 @@
 //! The event loop, and the controls through which a scenario or a test drives it.
 
-use quorate_membership::MembershipTracker;
+use std::sync::Arc;
+
+use quorate_membership::{MembershipTracker, RecoveryWait};
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome};
 use quorate_wire::{HealthStatus, NodeState};
 use rand::Rng;
@@ -9,6 +11,7 @@ use crate::client::{CallId, Clients};
 use crate::environment::{Environment, Event, MachineIndex, ProcessId, to_executor_index};
 use crate::executor::{Clock, Disk, Input, Process};
 use crate::fault::compute_conditions;
+use crate::replacements::Replacement;
 use crate::{Fault, FaultKind, History, MS, Settings, StopEvent, Trigger};
 
 /// How often [`World::wait_until`] evaluates its condition.
@@ -38,6 +41,8 @@ pub struct World {
     damaged: ExecutorSet,
     /// The last start of each executor that a clone may have superseded.
     cloned_starts: [Option<u32>; MAX_EXECUTOR_COUNT],
+    /// When and where a process has first reported that no member has an intact disk.
+    pub(crate) first_loss_report: Option<(u64, MachineIndex)>,
 }
 
 impl World {
@@ -60,6 +65,7 @@ impl World {
             faults: Vec::new(),
             damaged: ExecutorSet::EMPTY,
             cloned_starts: Default::default(),
+            first_loss_report: None,
         };
         world.update_conditions();
         world
@@ -203,7 +209,10 @@ impl World {
         while let Some(event) = self.environment.pop_event(end_us) {
             match event {
                 Event::Machine(machine, input) => self.deliver_input(machine, None, input),
-                Event::Process(id, input) => self.deliver_input(id.machine, Some(id), input),
+                Event::Process(id, input) => {
+                    let id = self.environment.replacements.update_process_id(id);
+                    self.deliver_input(id.machine, Some(id), input);
+                }
                 Event::Submission(process, transaction) => self.environment.deliver_transaction(process, transaction),
                 Event::Record(bytes) => self.environment.deliver_record(bytes),
                 Event::Client(event) => self.clients.handle_event(&mut self.environment, event),
@@ -236,6 +245,10 @@ impl World {
         let process = self.machines[machine].process.as_mut();
         let Some(process) = process.filter(|process| id.is_none_or(|id| id == process.id)) else { return };
         process.handle_input(&mut self.environment, input);
+        self.environment.replacements.set_document(machine, &process.get_disk().document);
+        if process.get_tracker().get_recovery_wait() == Some(RecoveryWait::Members { missing: ExecutorSet::EMPTY }) {
+            self.first_loss_report.get_or_insert((self.environment.now_us, machine));
+        }
         if process.has_exited {
             self.stop_process(machine, false);
         } else if self.damaged.contains(machine.min(MAX_EXECUTOR_COUNT)) && process.is_active() {
@@ -249,7 +262,7 @@ impl World {
             if is_repaired
                 && !process.has_history_gap()
                 && self.cloned_starts[machine] != Some(process.id.start_number)
-                && self.environment.conditions[machine].clone_peers.is_none()
+                && !self.environment.conditions[machine].has_second_machine()
             {
                 self.damaged.remove(machine);
             }
@@ -298,10 +311,14 @@ impl World {
     pub fn apply_fault(&mut self, mut fault: Fault) -> FaultId {
         self.environment.history.has_had_fault = true;
         self.environment.print_trace("world", format_args!("apply {fault:?}"));
-        if let FaultKind::Clone { .. } = fault.kind {
-            let has_clone = |target: ExecutorIndex| self.environment.conditions[target].clone_peers.is_some();
-            let targets = fault.targets - fault.targets.filter(has_clone);
+        if let FaultKind::Clone { .. } | FaultKind::Replace { .. } = fault.kind {
+            let targets = fault.targets.filter(|target| !self.environment.conditions[target].has_second_machine());
             fault.targets = targets.filter(|target| self.tolerates_disk_loss(target));
+        }
+        if let FaultKind::Replace { informed } = fault.kind {
+            fault.targets = fault.targets.filter(|target| self.permits_replacement(target));
+            self.environment.history.may_lose_majority_stop |= !fault.targets.is_empty();
+            fault.targets.iter().for_each(|target| self.exchange_machine(target, informed));
         }
         for target in fault.targets.iter() {
             if fault.kind.kills_targets() {
@@ -328,6 +345,28 @@ impl World {
         self.faults.push(Some(fault));
         self.update_conditions();
         FaultId(self.faults.len() - 1)
+    }
+
+    /// Moves the machine of `target` to the index of a second machine, and gives `target` one with a new key and an empty disk.
+    pub(crate) fn exchange_machine(&mut self, target: ExecutorIndex, informed: ExecutorSet) {
+        let old_index = MAX_EXECUTOR_COUNT + target;
+        self.stop_process(old_index, false);
+        self.machines.swap(target, old_index);
+        let old = &mut self.machines[old_index];
+        let old_process = old.process.as_ref().map(|process| process.id);
+        old.process.iter_mut().for_each(|process| process.id.machine = old_index);
+        // The old machine's further starts never reach the new one's numbers. Its backups can be restored on the new one.
+        (self.machines[target].start_count, self.machines[target].snapshots) =
+            (old.start_count + 1_000, old.snapshots.clone());
+        self.machines[target].clock = Clock::draw(&mut self.environment);
+        self.wipe_disk(target);
+        let (document_index, replacements) =
+            (self.get_history().documents.signed.len(), &mut self.environment.replacements);
+        replacements.entries.push(Replacement { executor: target, document_index, old_process });
+        replacements.keys[old_index] = replacements.keys[target];
+        replacements.keys[target].own += 1;
+        self.environment.history.documents.replacement_count += 1;
+        self.apply_document(informed, false);
     }
 
     /// Empties the disk of the stopped executor `target`, also where [`Self::apply_fault`] would stay within the fault model.
@@ -371,6 +410,8 @@ impl World {
             _ => {
                 self.environment.history.may_lose_majority_stop = true;
                 self.machines[MAX_EXECUTOR_COUNT + target].disk = self.copy_disk(target);
+                let keys = &mut self.environment.replacements.keys;
+                keys[MAX_EXECUTOR_COUNT + target] = keys[target];
             }
         }
     }
@@ -466,7 +507,7 @@ impl World {
             let index = to_executor_index(machine);
             let conditions = &self.environment.conditions[index];
             let exists =
-                index < self.environment.clusters.len() && (machine == index || conditions.clone_peers.is_some());
+                index < self.environment.clusters.len() && (machine == index || conditions.has_second_machine());
             let (is_paused, can_start) =
                 (conditions.is_paused, exists && !conditions.is_down && !conditions.is_disk_full);
             let Machine { clock, disk, process, start_count, .. } = &mut self.machines[machine];
@@ -478,6 +519,15 @@ impl World {
                         self.environment.history.restarted.insert(index);
                     }
                     *start_count += 1;
+                    let Environment { replacements, history, .. } = &mut self.environment;
+                    let installed =
+                        replacements.find_installed_document(machine).map(|index| &history.documents.signed[index]);
+                    if let Some(document) =
+                        installed.filter(|document| document.lineage.covers(disk.document.lineage.id))
+                    {
+                        disk.document = Arc::clone(document);
+                    }
+                    replacements.set_document(machine, &disk.document);
                     let id = ProcessId { machine, start_number: *start_count };
                     *process = Some(Process::start(&mut self.environment, id, *clock, std::mem::take(disk)));
                 }

@@ -26,10 +26,8 @@ impl ClusterDirectory {
     pub(super) fn set_machine_entries(&self, configs: &[ExecutorConfig]) -> Result<(), ConfigError> {
         self.edit_cluster_file(|file| {
             for config in configs {
-                let (index, topology) = (config.get_own_index(), &config.topology);
-                let region_executors = topology.get_region_executors(topology.get_region_index(index));
-                let region = file.get_mut("regions")?.get_mut(config.get_region_name(index))?;
-                let number = region_executors.iter().position(|other| other == index)?;
+                let (region_name, number) = config.topology.find_listing(config.get_own_index());
+                let region = file.get_mut("regions")?.get_mut(region_name)?;
                 let group = config.ownership.group.to_string();
                 let is_in_group =
                     |entry: &&mut Value| entry.get("group").and_then(Value::as_str).unwrap_or("g0") == group;

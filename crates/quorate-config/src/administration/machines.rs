@@ -11,7 +11,7 @@ use crate::certificates::{CertificateAuthority, format_machine_name};
 use crate::client_config::parse_api_host;
 use crate::client_files::{replace_client_authority, update_client_endpoints};
 use crate::document::{Member, MemberAddresses};
-use crate::error::ConfigError;
+use crate::error::{ConfigError, WithPath};
 use crate::executor_config::ExecutorConfig;
 use crate::executor_file::ExecutorFile;
 use crate::files::{read_text, write_text};
@@ -21,15 +21,33 @@ use crate::machine::Machine;
 use crate::machine_secrets::{MachineSecrets, renew_api_certificate};
 use crate::signed_document::SignedDocument;
 
+fn describe_replacement(new_member: &Member, requested: &Machine) -> String {
+    format!("# {}\n{}", new_member.get_machine_name(), toml::to_string(requested).expect("a machine is a table"))
+}
+
 impl ClusterDirectory {
     /// Gives executor `name` a new address, peer key and certificate, so that peers and bots no longer accept the old machine.
-    /// `[api_tls]` and any port that `machine` omits stay as they were, and at the old address everything that it omits.
+    /// `[api_tls]`, and the region and any port that `machine` omits, stay as they were, and at the old address everything that it omits.
     /// No data directory is formatted: the executor starts empty and copies from its peers.
     pub fn replace_machine(&mut self, name: &str, machine: &Machine) -> Result<(), ConfigError> {
-        let index = self.configs.iter().position(|config| config.name == name).ok_or_else(|| {
-            let names = Vec::from_iter(self.configs.iter().map(|config| &config.name));
-            ConfigError::from_value("executor", name, format_args!("expected one of {names:?}"))
-        })?;
+        let (config, secrets) = self.plan_replacement(name, machine)?;
+        let (authority, document) = (self.load_authority()?, Arc::clone(&config.document));
+        self.set_machine_entries(std::slice::from_ref(&config))?;
+        self.save_retired_fee_payers()?;
+        self.revoke_machine(&authority, self.configs[self.find_executor(name)?].get_own_member())?;
+        secrets.save(&config, &authority)?;
+        self.save_moved_config(config)?;
+        write_text(&self.layout.get_replacement_path(name), &describe_replacement(&secrets.member, machine))?;
+        self.save_document(document)
+    }
+
+    /// Fails if [`Self::replace_machine`] would reject its arguments. Writes nothing.
+    pub fn check_replacement(&self, name: &str, machine: &Machine) -> Result<(), ConfigError> {
+        self.plan_replacement(name, machine).map(drop)
+    }
+
+    fn plan_replacement(&self, name: &str, machine: &Machine) -> Result<(ExecutorConfig, MachineSecrets), ConfigError> {
+        let index = self.find_executor(name)?;
         let (previous, present) = (&self.configs[index], self.configs[index].describe_machine());
         let has_moved = machine.address != present.address;
         let machine = Machine {
@@ -49,7 +67,19 @@ impl ClusterDirectory {
         let secrets = MachineSecrets::generate(&authority, name, addresses)?;
         let mut content = self.copy_content();
         let member = content.iter_members_mut().nth(index).expect("each configuration has a member");
-        let old_member = std::mem::replace(member, secrets.member.clone());
+        member.clone_from(&secrets.member);
+        if let Some(region) = &machine.region {
+            let group = content.groups.iter_mut().find(|group| group.name == previous.ownership.group);
+            let topology = &mut group.expect("each configuration has a group").topology;
+            *topology = topology.move_executor(previous.get_own_index(), region)?;
+            // The simulated ledger can have an entry point in each region.
+            let neighbor = self.configs.iter().find(|config| config.get_region_name(config.get_own_index()) == region);
+            if let Some(ledger @ LedgerConfig::Simulated(_)) = neighbor.map(|config| &config.ledger)
+                && previous.get_region_name(previous.get_own_index()) != region
+            {
+                file.ledger = ledger.clone();
+            }
+        }
         let document = self.sign_successor(content, &[])?;
         let config = self.create_config(index, file, &document)?;
         if machine.solana_rpc_url.is_some() || machine.solana_geyser_url.is_some() {
@@ -57,12 +87,28 @@ impl ClusterDirectory {
             configs[index] = config.clone();
             config.check_own_nodes(&configs)?;
         }
-        self.set_machine_entries(std::slice::from_ref(&config))?;
-        self.save_retired_fee_payers()?;
-        self.revoke_machine(&authority, &old_member)?;
-        secrets.save(&config, &authority)?;
-        self.save_moved_config(config)?;
-        self.save_document(document)
+        Ok((config, secrets))
+    }
+
+    /// Returns the index of `name` in [`Self::get_configs`].
+    pub fn find_executor(&self, name: &str) -> Result<usize, ConfigError> {
+        self.configs.iter().position(|config| config.name == name).ok_or_else(|| {
+            let names = Vec::from_iter(self.configs.iter().map(|config| &config.name));
+            ConfigError::from_value("executor", name, format_args!("expected one of {names:?}"))
+        })
+    }
+
+    /// Returns whether the document has the result of this very [`Self::replace_machine`], and no
+    /// [`Self::end_replacement`] has followed. The new machine may already run with its keys.
+    pub fn is_replacing(&self, name: &str, machine: &Machine) -> Result<bool, ConfigError> {
+        let expected = describe_replacement(self.configs[self.find_executor(name)?].get_own_member(), machine);
+        let path = self.layout.get_replacement_path(name);
+        Ok(path.exists() && read_text(&path)? == expected)
+    }
+
+    pub fn end_replacement(&self, name: &str) -> Result<(), ConfigError> {
+        let path = self.layout.get_replacement_path(name);
+        if path.exists() { std::fs::remove_file(&path).with_path(&path) } else { Ok(()) }
     }
 
     /// Gives a cluster on one machine the ports, routes and ledgers of `plans`, which are in the order of

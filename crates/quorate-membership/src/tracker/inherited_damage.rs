@@ -69,4 +69,9 @@ impl MembershipTracker {
     pub fn has_history_gap(&self) -> bool {
         self.progress_before_gap.is_some()
     }
+
+    /// See [`NodeState::is_intact_member`](quorate_wire::NodeState::is_intact_member).
+    pub fn is_intact_member(&self) -> bool {
+        self.is_active_synced_member() && self.unlogged_damage.or(self.progress_before_gap).is_none()
+    }
 }

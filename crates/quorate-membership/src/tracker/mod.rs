@@ -201,6 +201,13 @@ impl MembershipTracker {
         tracker
     }
 
+    /// `cluster` differs from the present one only in its regions and delays.
+    pub fn set_cluster(&mut self, cluster: &Arc<Cluster>) {
+        if !Arc::ptr_eq(&self.cluster, cluster) {
+            self.cluster = Arc::clone(cluster);
+        }
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.effects.pop_front()
     }

@@ -91,7 +91,7 @@ pub struct ShardWorker<D: Driver> {
 
 impl<D: Driver> ShardWorker<D> {
     pub fn new(node: Arc<Node<D>>, shard_index: usize) -> Self {
-        let shard = Shard::new(Arc::clone(&node.cluster), Arc::clone(&node));
+        let shard = Shard::new(Arc::clone(node.cluster.get_shared()), Arc::clone(&node));
         Self {
             shard,
             node,
@@ -140,6 +140,7 @@ impl<D: Driver> ShardWorker<D> {
         let view = self.node.get_view();
         self.clock_offset_us = view.clock_offset_us;
         self.shard.set_view(view);
+        self.shard.set_cluster(self.node.cluster.get_shared());
         self.shard.set_client_watermark(self.node.client_watermark.load(Ordering::Acquire));
         self.shard.set_ledger_delay(self.node.driver.get_ledger_delay());
         self.update_time();

@@ -110,6 +110,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     /// Reports that no client can start or settle a slot-bound id below `slot` any more.
+    /// `cluster` differs from the present one only in its regions and delays.
+    pub fn set_cluster(&mut self, cluster: &Arc<Cluster>) {
+        if !Arc::ptr_eq(&self.shared.cluster, cluster) {
+            self.shared.cluster = Arc::clone(cluster);
+        }
+    }
+
     pub fn set_client_watermark(&mut self, slot: Slot) {
         self.shared.client_watermark = slot;
     }

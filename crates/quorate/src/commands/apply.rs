@@ -45,12 +45,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let moved_executors = std::mem::take(&mut pending.moved_executors);
     cluster.save_changes(pending, &foreign_documents)?;
     for name in moved_executors {
-        print_line(format_args!(
-            "Copy executors/{name} to its machine and restart it. Give the bots their client.toml."
-        ))?;
+        print_line(format_args!("Copy executors/{name} to its machine and restart it."))?;
     }
     distribution.add_members(&cluster)?;
-    distribution.distribute_document(cluster.get_document(), &arguments.timeout).await
+    let exit_code = distribution.distribute_document(cluster.get_document(), &arguments.timeout).await?;
+    if exit_code == ExitCode::SUCCESS {
+        cluster.get_configs().iter().try_for_each(|config| cluster.end_replacement(&config.name))?;
+    }
+    Ok(exit_code)
 }
 
 fn check_increases(keys: &[String], is_allowed: bool) -> anyhow::Result<()> {

@@ -10,15 +10,21 @@ use quorate_config::{AuthorityKey, ClusterDirectory, DocumentReceipt, GroupId, S
 use super::output::print_line;
 
 /// The document is signed, but a quorum may still lack it.
-const INCOMPLETE_EXIT_CODE: u8 = 3;
+pub const INCOMPLETE_EXIT_CODE: u8 = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-const POLLING_INTERVAL: Duration = Duration::from_millis(100);
+pub const POLLING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Timeout {
     /// How long to wait for the executors.
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 20)]
     timeout_s: u32,
+}
+
+impl Timeout {
+    pub fn compute_deadline(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.timeout_s.into())
+    }
 }
 
 #[derive(PartialEq)]
@@ -63,6 +69,12 @@ impl Distribution {
         self.targets.iter().map(|target| target.name.as_str()).zip(receipts).collect()
     }
 
+    /// Offers `document` to the executor `name`, and returns whether it reports an intact disk.
+    pub async fn is_intact_member(&self, name: &str, document: &SignedDocument) -> bool {
+        let Some(target) = self.targets.iter().rfind(|target| target.name == name) else { return false };
+        self.post_document(target, document).await.is_ok_and(|receipt| receipt.is_intact_member)
+    }
+
     /// Returns the executors' documents that `document` does not cover.
     pub async fn list_foreign_documents(&self, document: &SignedDocument) -> Vec<SignedDocument> {
         let receipts = self.offer_document(document).await.into_iter().filter_map(|(_, receipt)| receipt.ok());
@@ -77,7 +89,7 @@ impl Distribution {
 
     /// Offers `document` until an executor of each group knows that no quorum can lack it. Prints the result, and returns the exit code.
     pub async fn distribute_document(&self, document: &SignedDocument, timeout: &Timeout) -> anyhow::Result<ExitCode> {
-        let (id, deadline) = (document.get_id(), Instant::now() + Duration::from_secs(timeout.timeout_s.into()));
+        let (id, deadline) = (document.get_id(), timeout.compute_deadline());
         let waits = document.groups.iter().map(|group| self.wait_for_group(group.name, document, deadline));
         let mut problems = join_all(waits).await.concat();
         if problems.is_empty() {
@@ -85,7 +97,7 @@ impl Distribution {
             return Ok(ExitCode::SUCCESS);
         }
         problems.sort();
-        print_line(format_args!("NOT COMPLETE: a quorum may still lack document {id}. Repeat `quorate apply`."))?;
+        print_line(format_args!("NOT COMPLETE: a quorum may still lack document {id}. Repeat the command."))?;
         problems.iter().try_for_each(print_line)?;
         Ok(INCOMPLETE_EXIT_CODE.into())
     }

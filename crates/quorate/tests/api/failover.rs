@@ -68,6 +68,38 @@ async fn every_intent_lands_once_when_the_nearest_executor_is_paused_or_killed()
     }
 }
 
+#[tokio::test]
+async fn bot_follows_replaced_machines_and_no_other_executor_restarts() {
+    let cluster = TestCluster::start().await;
+    let options = ClientOptions::load(&cluster.cluster.get_description().client_config).unwrap();
+    let (client, before) = (Client::connect(options).await.unwrap(), cluster.cluster.get_description().executors);
+    let expected = client.submit(&create_intent("first", 0)).await.unwrap().status;
+    let read_files = || Vec::from_iter(before[2..].iter().map(|executor| std::fs::read(&executor.config).unwrap()));
+    let files = read_files();
+    cluster.apply_fault(FaultKind::Kill, "us-east-2");
+    for name in ["us-east-2", "us-east-1"] {
+        cluster.apply_fault(FaultKind::Replace, name);
+    }
+    let after = cluster.cluster.get_description().executors;
+    assert_eq!((&after[2..], read_files()), (&before[2..], files));
+    // The new machines are now needed for a quorum.
+    cluster.apply_fault(FaultKind::Kill, "eu-central");
+    for index in 0..2 {
+        assert_ne!(after[index].http_url, before[index].http_url);
+        wait_until(async || {
+            let status = client.get_intent_at(index, "first", Duration::ZERO).await.map(|answer| answer.status);
+            let get_signature = |status: &IntentStatus| match status {
+                IntentStatus::Submitted { signature, .. } => Some(*signature),
+                _ => None,
+            };
+            status.is_ok_and(|status| get_signature(&status).is_some_and(|own| Some(own) == get_signature(&expected)))
+        })
+        .await;
+    }
+    let intent = Intent { window_ms: 30_000, ..create_intent("second", 1) };
+    assert!(matches!(client.submit(&intent).await.unwrap().status, IntentStatus::Submitted { .. }));
+}
+
 /// Reads pages until `keys` has that of `intent_id`, and returns the last cursor.
 async fn read_until_outcome(subscription: &mut ClusterSubscription, keys: &mut Vec<String>, intent_id: &str) -> String {
     loop {

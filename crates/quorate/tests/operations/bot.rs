@@ -39,6 +39,7 @@ pub fn create_intent(intent_id: &str, account_index: usize) -> Intent {
 pub type Call = (Intent, Result<FinalAnswer, ClientError>);
 
 pub struct Bot {
+    pub client: Client,
     stop_sender: oneshot::Sender<()>,
     task: JoinHandle<()>,
     history: Vec<Call>,
@@ -51,6 +52,7 @@ impl Bot {
         let client = Client::connect(options).await.unwrap();
         let (stop_sender, mut stop_receiver) = oneshot::channel();
         let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
+        let own_client = client.clone();
         let task = tokio::spawn(async move {
             let period = Duration::from_secs(1) / read_setting("QUORATE_TEST_RATE", DEFAULT_RATE_PER_S);
             let (mut interval, mut calls) = (tokio::time::interval(period), JoinSet::new());
@@ -71,7 +73,7 @@ impl Bot {
         while history.len() < INITIAL_CALL_COUNT {
             history.push(result_receiver.recv().await.unwrap());
         }
-        Self { stop_sender, task, history, result_receiver }
+        Self { client: own_client, stop_sender, task, history, result_receiver }
     }
 
     pub async fn stop(mut self) -> Vec<Call> {

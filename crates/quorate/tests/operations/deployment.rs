@@ -2,9 +2,10 @@
 
 use std::fmt::Write;
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quorate::reports::{ClusterGroups, ClusterStatus};
@@ -167,6 +168,14 @@ impl Deployment {
 
     pub fn run_quorate(&self, arguments: &str) -> String {
         self.run_quorate_expecting(0, arguments)
+    }
+
+    /// Kills a command once it has printed `expected_text`.
+    pub fn interrupt_quorate(&self, arguments: &str, expected_text: &str) {
+        let mut process =
+            Process(self.create_command(BINARY.as_ref(), arguments).stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(process.0.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains(expected_text)), "quorate {arguments} has ended");
     }
 
     /// Repeats an idempotent command until it exits with 0, since its calls time out on a busy machine.

@@ -28,8 +28,12 @@ async fn replaced_machine_catches_up_and_the_old_one_is_refused() {
     let old_bot = Bot::start("old", old_options.clone()).await;
 
     deployment.kill_executor(INDEX);
-    deployment.run_quorate("replace ap-1 --address 127.0.0.1 --api-host localhost");
-    deployment.run_quorate("apply --timeout-s=60");
+    let command = "replace ap-1 --address 127.0.0.1 --api-host localhost --region eu";
+    let read_peer_key =
+        |deployment: &Deployment| fs::read(deployment.get_path("cluster/executors/ap-1/peer-key.json")).unwrap();
+    // The new machine does not run yet, so this ends like an interrupted command.
+    deployment.interrupt_quorate(&format!("{command} --wait --timeout-s=60"), "is in force");
+    let peer_key = read_peer_key(&deployment);
 
     // The old machine boots again, with its old keys and disk.
     deployment.start_executor(INDEX);
@@ -46,12 +50,34 @@ async fn replaced_machine_catches_up_and_the_old_one_is_refused() {
     fs::remove_dir_all(deployment.get_data_directory(INDEX)).unwrap();
     deployment.copy_configuration(INDEX);
     deployment.start_executor(INDEX);
+    assert!(deployment.run_quorate(&format!("{command} --wait --timeout-s=120")).contains("Resuming"));
+    assert_eq!(read_peer_key(&deployment), peer_key);
     deployment.wait_until_healthy().await;
-    let new_bot = Bot::start("new", deployment.load_client_options("bot")).await;
+    for status in deployment.collect_statuses().await {
+        assert_eq!(status.configuration.as_ref().unwrap().reload_error, None, "name={}", status.name);
+        assert!(status.peers.iter().all(|peer| peer.name != "ap-1" || peer.region == "eu"), "{status:?}");
+    }
+    // It has the files from before the replacement, and the address of the new machine only from the document.
+    let new_bot = Bot::start("new", old_options.clone()).await;
+    for bot in [&old_bot, &new_bot] {
+        let read_intent = async || bot.client.get_intent_at(INDEX, "old/0", Duration::ZERO).await.is_ok();
+        wait_until("the bot reads at the new machine", read_intent).await;
+    }
     let mut history = old_bot.stop().await;
     history.extend(new_bot.stop().await);
     assert_outcomes_are_stored(&deployment, INDEX, &history[..INITIAL_CALL_COUNT]).await;
     assert_zero_misses(&deployment, &history).await;
+}
+
+#[tokio::test]
+async fn replacement_signs_nothing_without_three_other_members() {
+    let mut deployment = Deployment::start().await;
+    (0..2).for_each(|index| deployment.kill_executor(index));
+    let path = deployment.get_path("cluster/executors/ap-1/cluster-document.json");
+    let document = fs::read(&path).unwrap();
+    let output = deployment.run_quorate_expecting(1, "replace ap-1 --address 127.0.0.2 --timeout-s=0");
+    assert!(output.contains("needs 3 other members") && output.contains("us-1, us-2"), "{output}");
+    assert_eq!(fs::read(&path).unwrap(), document);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -72,7 +98,7 @@ async fn machine_changes_its_ports_and_then_its_keys_without_a_restart_of_the_ot
     deployment.wait_until_healthy().await;
     assert_ne!(deployment.load_file(INDEX).listen.peer, listen.peer);
 
-    deployment.run_quorate("replace ap-1 --address 127.0.0.1");
+    deployment.run_quorate("replace ap-1 --address 127.0.0.1 --offline");
     deployment.copy_configuration(INDEX);
     assert!(deployment.wait_for_failure(INDEX).await.contains("has been replaced or needs its new files"));
     deployment.run_quorate("apply --timeout-s=60");

@@ -128,7 +128,11 @@ class GroupReader:
     async def _read_executor(self, target: Target) -> None:
         """Returns once the executor has moved, or its checkpoint stands still."""
         name, transport, progress_at_s = target.endpoint.name, Transport(target, self.options), time.monotonic()
-        request = self.position.create_request(name, self.token).SerializeToString()
+        message = self.position.create_request(name, self.token)
+        # Without a document, the seeds stand for all groups.
+        if target.machine_name is not None:
+            message.group = self.group
+        request = message.SerializeToString()
         with transport.create_channel() as channel:
             async with transport.open_stream(channel, "StreamOutcomes", OutcomePage, request) as stream:
                 while target in self.list_groups().get(self.group, ()):

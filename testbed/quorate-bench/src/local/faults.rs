@@ -30,6 +30,10 @@ fn run_fault(session: &Session, scheduled: &ScheduledFault) -> anyhow::Result<()
     if !session.sleep_until(scheduled.at_s) {
         return Ok(());
     }
+    if fault.kind == FaultKind::Replace {
+        session.print_progress(format_args!("change: {fault}"));
+        return cluster.apply_fault(fault).map(|_| session.print_progress(format_args!("complete: {fault}")));
+    }
     let id = cluster.apply_fault(fault)?;
     session.print_progress(format_args!("fault: {fault}"));
     if session.sleep_until(session.workload.get_fault_end_s(scheduled)) {

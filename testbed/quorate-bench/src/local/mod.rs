@@ -143,7 +143,7 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let executor_numbers = 0..cluster.get_groups().get_executor_count();
     let needs_relays = workload.faults.iter().any(|scheduled| scheduled.fault.kind.affects_client_links());
     let local_addresses = Some(LocalAddresses {
-        direct: executor_numbers.clone().map(|number| cluster.get_executor_config(number).listen.api).collect(),
+        direct: cluster.get_api_addresses().clone(),
         relayed: needs_relays
             .then(|| (0..workload.get_region_count()).map(|index| cluster.list_client_addresses(index)).collect()),
     });

@@ -79,7 +79,7 @@ impl Supervisor {
     }
 
     /// Does to the data directory of an executor that is down what `kind` says.
-    fn change_disk(&mut self, number: ExecutorNumber, kind: &FaultKind) -> Result<()> {
+    pub(super) fn change_disk(&mut self, number: ExecutorNumber, kind: &FaultKind) -> Result<()> {
         let executor = &self.executors[number];
         let data_dir = &executor.config.data_dir;
         match kind {
@@ -171,7 +171,7 @@ impl Supervisor {
     fn restart_executors(&mut self, candidates: &ExecutorNumbers) -> Result<()> {
         for number in candidates - &self.find_targets(FaultKind::kills_targets) {
             self.executors[number].process.reap_if_killed(&mut self.timeline)?;
-            if !self.executors[number].process.is_running() {
+            if !self.executors[number].process.is_running() && !self.executors[number].is_being_replaced {
                 self.start_executor(number)?;
             }
         }
@@ -189,7 +189,7 @@ impl Supervisor {
         let mut group_faults = vec![Vec::new(); self.groups.get_topologies().len()];
         self.faults.iter().for_each(|active| group_faults[active.group_index].push(active.clone()));
         let compute = |&(group_index, role): &(usize, _)| Conditions {
-            destination: self.network.find_clone_address(group_index, role, &group_faults[group_index]),
+            destination: self.network.find_destination(group_index, role, &group_faults[group_index]),
             ..compute_conditions(&self.options.topology, role, &group_faults[group_index], input_skew_ms)
         };
         let conditions = self.network.roles.iter().map(compute).collect();

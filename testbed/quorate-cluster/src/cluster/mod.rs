@@ -9,6 +9,7 @@ mod injection;
 mod options;
 mod preload;
 mod readiness;
+mod replacement;
 mod rollback;
 mod supervisor;
 mod usage;
@@ -29,13 +30,14 @@ pub use options::ClusterOptions;
 use parking_lot::{Mutex, MutexGuard};
 use quorate_config::{ClientConfig, ClusterLayout, ExecutorConfig, Token, Topology};
 use quorate_shim::ignore_missing;
+pub use replacement::ApiAddresses;
 use supervisor::{Supervisor, resolve_program};
 pub use usage::{ProcessRole, ProcessUsage};
 pub use validator::ValidatorOptions;
 
 use crate::active_fault::FaultId;
 use crate::emulator::{Lateness, TrafficClass};
-use crate::fault::Fault;
+use crate::fault::{Fault, FaultKind};
 use crate::groups::{ExecutorNumber, ExecutorNumbers, Groups};
 use crate::network::{NetworkCounters, NetworkLayout};
 use crate::node_proxy::{NodeFault, NodeProxies};
@@ -55,7 +57,10 @@ pub struct LocalCluster {
     configs: Vec<ExecutorConfig>,
     /// Present with a validator.
     node_proxies: Option<NodeProxies>,
+    api_addresses: ApiAddresses,
     snapshot_lock: Mutex<()>,
+    /// One change of the machines runs at a time.
+    change_lock: Mutex<()>,
     _directory_lock: File,
 }
 
@@ -80,6 +85,8 @@ impl LocalCluster {
             supervisor,
             directory,
             groups,
+            api_addresses: ApiAddresses::new(&configs),
+            change_lock: Mutex::new(()),
             configs,
             node_proxies,
             snapshot_lock: Mutex::new(()),
@@ -104,6 +111,11 @@ impl LocalCluster {
         &self.configs[0].topology
     }
 
+    pub fn get_api_addresses(&self) -> &ApiAddresses {
+        &self.api_addresses
+    }
+
+    /// Returns that of the executor's first machine.
     pub fn get_executor_config(&self, number: ExecutorNumber) -> &ExecutorConfig {
         &self.configs[number]
     }
@@ -146,6 +158,9 @@ impl LocalCluster {
 
     /// Returns once the fault is in effect. A rollback needs an earlier [`Self::take_snapshot`].
     pub fn apply_fault(&self, fault: &Fault) -> Result<FaultId> {
+        if fault.kind == FaultKind::Replace {
+            return self.replace_machines(fault);
+        }
         self.lock_supervisor().apply_fault(fault)
     }
 

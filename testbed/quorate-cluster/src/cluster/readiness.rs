@@ -19,7 +19,7 @@ impl LocalCluster {
 
     /// Returns whether `/readyz` of this executor answers 200.
     pub fn is_executor_ready(&self, index: usize) -> bool {
-        get_page(self.configs[index].listen.api, "/readyz").is_ok()
+        get_page(self.api_addresses.get_address(index), "/readyz").is_ok()
     }
 
     /// Returns whether `/readyz` answers 200 on every executor that no fault keeps down or paused.

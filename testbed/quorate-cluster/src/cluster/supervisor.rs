@@ -38,6 +38,8 @@ pub struct Executor {
     pub shim: Option<Arc<Shim>>,
     /// Whether the supervisor has sent SIGSTOP to the current incarnation.
     pub is_paused: bool,
+    /// Its files may already be those of a new machine, so it must not start.
+    pub is_being_replaced: bool,
     /// Counts the changes to the data directory that the supervisor made, and that the shim therefore did not see.
     pub disk_change_count: u64,
     pub clone: Option<ExecutorClone>,
@@ -101,6 +103,7 @@ impl Supervisor {
                 program: executor_program.clone(),
                 shim: shim.transpose().context("cannot install the fault injection shim")?.map(Arc::new),
                 is_paused: false,
+                is_being_replaced: false,
                 disk_change_count: 0,
                 clone: None,
             })
@@ -223,7 +226,8 @@ impl Supervisor {
         let faulty = self.find_targets(|kind| {
             kind.kills_targets() || matches!(kind, FaultKind::Pause | FaultKind::DiskFull | FaultKind::Clone { .. })
         });
-        let expected = &self.groups.list_all_executors() - &faulty;
+        let mut expected = &self.groups.list_all_executors() - &faulty;
+        expected.retain(|&number| !self.executors[number].is_being_replaced);
         let executors = expected.iter().map(|&number| &self.executors[number].process);
         match [&self.emulator, &self.ledger].into_iter().chain(executors).find(|process| !process.is_running()) {
             Some(process) => Err(process.create_error("has exited")),

@@ -133,7 +133,9 @@ impl Emulator {
         }
         for link in plan.stream_links.iter().filter(|link| link.class == TrafficClass::Client) {
             let socket = bind_port(SocketAddr::new(link.relay_address.ip(), 0))?;
-            socket.connect(link.server_address)?;
+            let (path_index, planned_destination) = (link.to_server_path, link.server_address);
+            socket.connect(planned_destination)?;
+            self.peer_sockets.push(PeerSocket { socket: socket.clone(), path_index, planned_destination });
             let route = Route::new(link.class, socket, self.paths[link.to_server_path].clone());
             let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
             datagrams.add_port(bind_port(link.relay_address)?, route, poller)?;

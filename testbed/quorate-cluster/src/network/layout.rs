@@ -1,6 +1,7 @@
 //! Gives every process its ports, and routes every link through the emulator.
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use anyhow::Result;
@@ -39,6 +40,8 @@ pub struct NetworkLayout {
     pub node_addresses: Vec<NodeAddresses>,
     /// By region index and executor number: where that region's clients reach that executor.
     pub client_addresses: Vec<Vec<SocketAddr>>,
+    /// By executor number: the addresses of the machine that has replaced the planned one.
+    replacements: BTreeMap<usize, ExecutorAddresses>,
     groups: Groups,
     ports: PortAllocator,
 }
@@ -67,6 +70,7 @@ impl NetworkLayout {
             geyser_address,
             node_addresses: Vec::new(),
             client_addresses: vec![Vec::new(); groups.get_topologies()[0].get_region_count()],
+            replacements: BTreeMap::new(),
             groups: groups.clone(),
             ports,
         };
@@ -106,14 +110,25 @@ impl NetworkLayout {
         Ok(())
     }
 
-    /// Returns the address of the clone that receives the traffic of `role`, if one does. `faults` are the group's.
-    pub fn find_clone_address(&self, group_index: usize, role: PathRole, faults: &[ActiveFault]) -> Option<SocketAddr> {
+    /// Returns the address that receives the traffic of `role`, if that is not the planned one. `faults` are the group's.
+    pub fn find_destination(&self, group_index: usize, role: PathRole, faults: &[ActiveFault]) -> Option<SocketAddr> {
         let get_listen = |index| &self.clones[self.groups.to_number(group_index, index)].listen;
+        let find_replacement = |index| self.replacements.get(&self.groups.to_number(group_index, index));
         match role {
             PathRole::Peer { from, to } if reaches_clone(faults, from, to) => Some(get_listen(to).peer),
             PathRole::CatchUp { from, to, .. } if reaches_clone(faults, from, to) => Some(get_listen(to).catch_up),
+            PathRole::Peer { to, .. } => Some(find_replacement(to)?.peer),
+            PathRole::CatchUp { to, .. } => Some(find_replacement(to)?.catch_up),
+            PathRole::Client { to: Node::Executor(to), .. } => Some(find_replacement(to)?.api),
             _ => None,
         }
+    }
+
+    /// Reports that the executor `number` has moved to `address`, with its ports.
+    pub fn set_listen_address(&mut self, number: usize, address: IpAddr) {
+        let ExecutorAddresses { peer, catch_up, api } = self.executors[number].listen;
+        let [peer, catch_up, api] = [peer, catch_up, api].map(|planned| SocketAddr::new(address, planned.port()));
+        self.replacements.insert(number, ExecutorAddresses { peer, catch_up, api });
     }
 
     fn get_executor_mut(&mut self, group_index: usize, index: ExecutorIndex) -> &mut ExecutorPlan {

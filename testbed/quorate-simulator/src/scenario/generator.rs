@@ -41,6 +41,8 @@ const CAP_CHANGE_SEED_PERIOD: u64 = 3 * TOKEN_SEED_PERIOD;
 const NO_GRACE_SEED_PERIOD: u64 = 2;
 /// One in this many seeds has cluster documents.
 const DOCUMENT_SEED_PERIOD: u64 = 7;
+/// One in this many seeds replaces machines.
+const REPLACEMENT_SEED_PERIOD: u64 = 13;
 /// One seed in this many has long phases instead of independent faults.
 const PHASE_SEED_PERIOD: u64 = 7;
 /// Of this many consecutive seeds, the first few have batches.
@@ -77,6 +79,9 @@ impl Scenario {
         }
         if seed % CAP_CHANGE_SEED_PERIOD == 4 {
             scenario.add_cap_changes();
+        }
+        if seed % REPLACEMENT_SEED_PERIOD == 6 {
+            scenario.add_replacements();
         }
         scenario
     }

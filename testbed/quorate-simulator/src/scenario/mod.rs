@@ -5,6 +5,7 @@ mod cap_changes;
 mod episodes;
 mod generator;
 mod phases;
+mod replacements;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -113,6 +114,9 @@ impl Scenario {
         world.settle_documents(document_timeout_us)?;
         world.await_quiescence()?;
         self.probe_cluster(world)?;
+        if let Some((time_us, machine)) = world.first_loss_report {
+            return Err(format!("machine={machine} has reported the loss of every member's disk at time_us={time_us}"));
+        }
         world.drain_cap()?;
         world.probe_later_period()
     }

@@ -151,6 +151,23 @@ fn two_empty_disks_vote_with_one_peer_and_take_part_in_refusals() {
     fill_gaps(&mut world);
 }
 
+/// Each old machine is turned off at once, so only the check of `quorate replace` keeps a disk with the history.
+#[test]
+fn machines_are_replaced_in_turn_as_fast_as_the_command_permits() {
+    let mut world = start_long_history(create_settings());
+    let outcomes = decide_late_ids(&mut world);
+    for target in ALL {
+        assert!(world.wait_until(120 * SECOND, |world| world.permits_replacement(target)), "target={target}");
+        assert!(world.try_replace_machine(target));
+        world.run_for(SECOND);
+    }
+    fill_gaps(&mut world);
+    for (intent_number, expected) in (0..).zip(outcomes) {
+        let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(E) });
+        assert_eq!(await_outcome(&mut world, call), expected);
+    }
+}
+
 /// A, B and C are the members. C cannot start without A as a source, and its checkpoint is before the gap's end.
 #[test]
 fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {

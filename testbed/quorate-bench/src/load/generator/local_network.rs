@@ -11,7 +11,7 @@ use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use quorate_client::{Connection, Connector, DatagramSender};
-use quorate_cluster::{ExecutorNumber, Groups};
+use quorate_cluster::{ApiAddresses, ExecutorNumber, Groups};
 use tokio::net::TcpStream;
 
 use super::bot_thread::{BotThread, PreciseTimer};
@@ -20,14 +20,14 @@ use super::traffic::{SegmentCounter, TrafficCounter};
 
 /// The API addresses of a cluster that runs behind the emulator.
 pub struct LocalAddresses {
-    /// By executor number.
-    pub direct: Vec<SocketAddr>,
+    pub direct: ApiAddresses,
     /// The emulator's, by region index and executor number. `None` if no fault touches a bot's links.
     pub relayed: Option<Vec<Vec<SocketAddr>>>,
 }
 
 struct Route {
-    address: SocketAddr,
+    /// A replacement changes a direct address.
+    get_address: Box<dyn Fn() -> SocketAddr + Send + Sync>,
     /// `None` if the emulator adds it.
     delay: Option<Duration>,
     /// Present if the bot emulates a link between regions.
@@ -47,7 +47,9 @@ impl Route {
         if let Some(delay) = self.delay {
             timer.sleep_until(Instant::now() + 2 * delay).await;
         }
-        let stream = TcpStream::connect(self.address).await?;
+        let address = (self.get_address)();
+        let stream = TcpStream::connect(address).await?;
+        self.socket.connect(address)?;
         stream.set_nodelay(true)?;
         // Linux always permits Reno. A default such as BBR would pace the deliveries.
         socket2::SockRef::from(&stream).set_tcp_congestion(b"reno")?;
@@ -83,12 +85,13 @@ pub(super) fn create_transports(
         let topology = &groups.get_topologies()[group_index];
         let is_local = topology.get_region_index(index) == region_index;
         let relayed = addresses.relayed.as_ref().filter(|_| !is_local);
-        let address = relayed.map_or(addresses.direct[number], |relayed| relayed[region_index][number]);
+        let (direct, relay) = (addresses.direct.clone(), relayed.map(|relayed| relayed[region_index][number]));
+        let get_address = Box::new(move || relay.unwrap_or_else(|| direct.get_address(number)));
         let delay =
             relayed.is_none().then(|| Duration::from_secs_f64(topology.get_client_delay_ms(region_index, index) / 1e3));
         let counter = (relayed.is_none() && !is_local).then(|| traffic.clone());
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
-        socket.connect(address).map(|()| Arc::new(Route { address, delay, counter, socket }))
+        Ok(Arc::new(Route { get_address, delay, counter, socket }))
     };
     let routes = (0..groups.get_executor_count()).map(create_route).collect::<io::Result<Vec<_>>>()?;
     let names = groups.get_topologies().iter().flat_map(|topology| topology.get_executor_names());

@@ -100,8 +100,8 @@ fn random_workloads_are_seeded_overlap_and_cover_every_kind() {
         assert!(overlap_count > 50, "seed={seed}, overlap_count={overlap_count}");
         kinds.extend(workload.faults.iter().map(|scheduled| std::mem::discriminant(&scheduled.fault.kind)));
     }
-    // All but clone and rotating_partition, which no workload may have.
-    assert_eq!(kinds.len(), FaultKind::NAMES.len() - 2);
+    // All but replace, which is no failure, and clone and rotating_partition, which no workload may have.
+    assert_eq!(kinds.len(), FaultKind::NAMES.len() - 3);
 }
 
 proptest! {
