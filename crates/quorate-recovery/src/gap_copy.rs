@@ -37,7 +37,8 @@ pub async fn run_gap_copy<S: CatchUpStream>(
     let Some(end) = state.gap.get_end() else { return false };
     let get_start_slot = || state.history.lock().get_complete_block().max(host.get_checkpoint()).slot;
     // The only disk whose checkpoint had reached the end may be lost. All disks together then have every close, as in a start
-    // with every peer, and a quorum that has followed the gap's blocks has every landing.
+    // with every peer, and a quorum that has followed the gap's blocks has every landing. An empty disk counts, because it
+    // skips only blocks whose landings it has copied.
     let (mut sources, mut followers) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
     let is_complete = |sources: ExecutorSet, followers: ExecutorSet| {
         get_start_slot() >= end.slot || sources == cluster.peers && followers.len() >= cluster.get_quorum_size()
@@ -57,7 +58,7 @@ pub async fn run_gap_copy<S: CatchUpStream>(
             state.history.lock().release_supplier(peer);
             if let Ok(status) = result.map(|result| result.reply.status) {
                 sources.insert(peer);
-                if status.phase.has_data() && status.followed.slot + 1 >= end.slot {
+                if status.followed.slot + 1 >= end.slot {
                     followers.insert(peer);
                 }
             }

@@ -131,19 +131,37 @@ impl MembershipTracker {
         epochs.filter_map(check_epoch).max_by_key(|&(number, _)| number)
     }
 
+    fn is_past_expiry(&self, peer: ExecutorIndex) -> bool {
+        let followed_slot = self.peers[peer].heartbeat.epoch.followed_slot.min(self.local.followed_slot);
+        self.start.get_expiry_slot().is_some_and(|slot| followed_slot >= slot)
+    }
+
+    /// Returns whether another reply of `peer` would add to the sources.
+    fn is_copy_useful(&self, peer: ExecutorIndex) -> bool {
+        let (epoch, heartbeat) = (&self.progress.epochs.current.record, &self.peers[peer].heartbeat);
+        self.get_copy(peer).is_none_or(|(terms, reply)| {
+            terms.epoch.number < epoch.number
+                || self.is_past_expiry(peer) && !terms.is_past_expiry
+                || heartbeat.phase == Phase::Active && reply.phase != Phase::Active
+                || heartbeat.epoch.is_synced && !epoch.is_synced(peer, reply.copied_number)
+        })
+    }
+
+    /// Returns what sources that may lack a refusal wait for. An outdated reply, as from an earlier epoch, is repeated.
+    pub(super) fn describe_member_wait(&self, now_us: u64) -> RecoveryWait {
+        let missing = self.cluster.peers.filter(|peer| self.is_copy_useful(peer));
+        match (missing - self.silent).is_empty() {
+            true => RecoveryWait::Members { missing: self.get_members() & missing },
+            false => RecoveryWait::Replies { missing, failing: self.find_failing_peers(now_us) },
+        }
+    }
+
     /// Starts a copy from each peer whose reply would add to the sources.
     pub(super) fn request_copies(&mut self, now_us: u64) {
         let epoch = self.progress.epochs.current.record;
         for peer in Vec::from_iter(self.cluster.iter_nearest_peers(self.cluster.peers - self.silent)) {
             let (heartbeat, copy) = (&self.peers[peer].heartbeat, &self.copies.peers[peer]);
-            let followed_slot = heartbeat.epoch.followed_slot.min(self.local.followed_slot);
-            let is_past_expiry = self.start.get_expiry_slot().is_some_and(|slot| followed_slot >= slot);
-            let is_useful = self.get_copy(peer).is_none_or(|(terms, reply)| {
-                terms.epoch.number < epoch.number
-                    || is_past_expiry && !terms.is_past_expiry
-                    || heartbeat.phase == Phase::Active && reply.phase != Phase::Active
-                    || heartbeat.epoch.is_synced && !epoch.is_synced(peer, reply.copied_number)
-            });
+            let (is_past_expiry, is_useful) = (self.is_past_expiry(peer), self.is_copy_useful(peer));
             // The blocks are scanned for the fee payers of every source.
             let is_source = heartbeat.phase != Phase::Starting && self.peers[peer].fee_payer_report_us.is_some();
             let is_idle = copy.running.is_none() && now_us >= copy.retry_us;
@@ -174,12 +192,10 @@ impl MembershipTracker {
         if let Some(peers) = Some(self.find_uncovered_peers()).filter(|peers| !peers.is_empty()) {
             return Some(RecoveryWait::Document { peers });
         }
-        // A reply from before the last change of the members is repeated.
-        let replied: ExecutorSet = self.iter_replies(epoch.number).map(|(peer, _)| peer).collect();
-        let (missing, failing) = (self.cluster.peers - replied, self.find_failing_peers(now_us));
-        Some(match (missing - self.silent).is_empty() {
-            true => RecoveryWait::Members { missing: self.get_members() & missing },
-            false => RecoveryWait::Replies { missing, failing },
+        let missing = self.cluster.peers - self.iter_replies(epoch.number).map(|(peer, _)| peer).collect();
+        Some(match self.cluster.members.len() - missing.len() < self.cluster.get_quorum_size() {
+            true => RecoveryWait::Replies { missing, failing: self.find_failing_peers(now_us) },
+            false => self.describe_member_wait(now_us),
         })
     }
 

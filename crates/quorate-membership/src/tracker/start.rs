@@ -223,7 +223,7 @@ impl MembershipTracker {
             return RecoveryWait::Replies { missing, failing };
         }
         if self.find_copied_epoch(now_us, |rules, sources, _| rules.covers_refusals(sources)).is_none() {
-            return RecoveryWait::Members { missing: self.get_members() & missing };
+            return self.describe_member_wait(now_us);
         }
         match self.start.get_expiry_slot() {
             None => RecoveryWait::Record { missing },

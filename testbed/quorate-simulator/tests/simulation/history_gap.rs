@@ -169,8 +169,7 @@ fn machines_are_replaced_in_turn_as_fast_as_the_command_permits() {
 }
 
 /// A, B and C are the members. C cannot start without A as a source, and its checkpoint is before the gap's end.
-#[test]
-fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {
+fn lose_checkpoint_of_gap() -> World {
     let mut world =
         start_long_history(Settings { checkpoint_interval_us: 20 * SECOND, ..Settings::from_built_in(1, "global") });
     let get_checkpoint_slot = |world: &World, index| world.find_node_state(index).unwrap().checkpoint.slot;
@@ -187,6 +186,22 @@ fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {
     assert_eq!(world.find_executors_with_gap(), to_set(&[A]));
     restart_executor(&mut world, B, FaultKind::Wipe);
     restart_executor(&mut world, C, FaultKind::Kill);
+    world
+}
+
+#[test]
+fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {
+    let mut world = lose_checkpoint_of_gap();
+    world.undo_all_faults();
+    assert!(world.wait_until(120 * SECOND, World::is_ready));
+    fill_gaps(&mut world);
+}
+
+/// Only C and E have data. The disk of D has been down from the start, so its loss takes no outcome.
+#[test]
+fn empty_disks_that_have_read_the_blocks_help_to_fill_a_gap() {
+    let mut world = lose_checkpoint_of_gap();
+    world.wipe_disk(D);
     world.undo_all_faults();
     assert!(world.wait_until(120 * SECOND, World::is_ready));
     fill_gaps(&mut world);
