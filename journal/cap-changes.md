@@ -34,8 +34,8 @@ The first two tests passed with their mutations too. The simulator silently turn
 ## A period that never ended
 
 A tester (a model) wiped five disks in turn under `period_s = 5`, and the caps then refused nearly everything in every later period. We suspected the rule for lost disks.
-Five successive wipes alone pass, in the simulator and in every run on `dev`, and the tester's recorder is lost. The simulator has found one cause of that
-symptom, which is as old as the report: the end of a period, which each executor took from **its own** document when it reserved.
+Five successive wipes alone pass, in the simulator and on `dev`, whose `apply` also renews each executor's copy of the document. With the first copies restored, a second tester (a model)
+reproduced it on the old binary, and not in three runs on the new one. The cause was the end of a period, which each executor took from **its own** document when it reserved.
 A wiped executor starts with the operator's first document, whose `period_s` is 86,400 by default, and restores its peers' reservations before it has stored theirs. The latest end
 wins in every report, so that period lasted until midnight. An executor that reserved for a first cap before it had the document did the same without any fault.
 

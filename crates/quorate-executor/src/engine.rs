@@ -9,10 +9,10 @@ use quorate_api::proto::SetStoppedRequest;
 use quorate_config::{ClusterVersion, DocumentReceipt, ExecutorConfig, SignedPublicDocument};
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_ledger::Route;
-use quorate_node::ClientCall;
+use quorate_node::{Applicant, ClientCall};
 use quorate_storage::{OutcomeStore, Probe};
 use quorate_transaction::{ActionValidator, list_instruction_keys};
-use quorate_types::{IntentKey, Outcome, RefusalReason, Request, RequestMetadata, Slot, TokenId};
+use quorate_types::{IntentKey, Outcome, Priority, RefusalReason, Request, RequestMetadata, Slot, TokenId};
 use quorate_wire::{Backup, HealthStatus, NodeState};
 use tokio::sync::watch;
 
@@ -144,6 +144,14 @@ impl Engine for ExecutorEngine {
         } else {
             self.node.submit(batch.drain(..).map(create_call));
         }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.node.is_overloaded()
+    }
+
+    fn rejects_early(&self, key: IntentKey, token: TokenId, priority: Priority, deadline_ms: u64) -> bool {
+        self.node.rejects_early(Applicant { key, token: Some(token), priority, deadline_ms })
     }
 
     fn hold_backups(&self, backups: Vec<Backup<Waiter>>) {

@@ -123,6 +123,7 @@ impl Service {
             actions: self.engine.load_validator(),
             slot_clock: &self.slot_clock,
             state: self.get_engine_state(),
+            is_overloaded: self.engine.is_overloaded(),
             time_ms: self.engine.get_time_ms(),
             max_time_lead_ms: self.engine.get_max_time_lead_ms(),
             max_time_lag_ms: self.engine.get_max_time_lag_ms(),

@@ -59,6 +59,7 @@ impl SlotClock {
 pub(crate) struct RequestValidator<'a> {
     pub actions: Arc<ActionValidator>,
     pub state: NodeState,
+    pub is_overloaded: bool,
     pub time_ms: u64,
     /// How far `time_ms` may be ahead of the cluster's clock.
     pub max_time_lead_ms: u64,

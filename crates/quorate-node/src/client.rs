@@ -4,7 +4,7 @@ use quorate_rules::RefusedRequest;
 use quorate_types::{IntentKey, Request, RequestMetadata, Slot, TokenId};
 use quorate_wire::{Backup, Rejection, Reply};
 
-use crate::{Driver, Node, ShardInput};
+use crate::{Applicant, Driver, Node, ShardInput};
 
 /// A pin from this long before the deadline lasts until then, so a later one would be of no use.
 pub(super) const LAST_PIN_LEAD_MS: u64 = 1_500;
@@ -24,13 +24,16 @@ impl<D: Driver> Node<D> {
     pub fn submit(&self, calls: impl Iterator<Item = ClientCall<D::Waiter>>) {
         let mut batches = self.create_shard_batches();
         let limits = self.pin_gate.get_limits(self.driver.get_monotonic_us());
+        let is_overloaded = self.is_overloaded();
         for ClientCall { request, waiter, timeout_us, has_default_pin } in calls {
             let has_old_pin =
                 request.pinned_slot < limits.min_slot && request.deadline_ms >= self.get_cluster_time_us() / 1000;
             let may_start = !has_default_pin
                 || request.pinned_slot >= limits.min_default_slot
                 || request.deadline_ms <= self.get_cluster_time_us() / 1000 + LAST_PIN_LEAD_MS;
-            match self.check_serving(&request, limits.is_default_stale || has_old_pin) {
+            let result = self.check_serving(&request, limits.is_default_stale || has_old_pin);
+            let is_rejected = || is_overloaded && self.rejects_early((&request).into());
+            match result.and_then(|()| if is_rejected() { Err(Rejection::Overloaded) } else { Ok(()) }) {
                 Ok(()) => batches.push(
                     request.key.to_prefix(),
                     ShardInput::ClientRequest { request, waiter, timeout_us, may_start },
@@ -46,10 +49,13 @@ impl<D: Driver> Node<D> {
         let mut batches = self.create_shard_batches();
         // Only a promotion validates the request, and the admission computes with its deadline before that.
         let max_deadline_ms = self.get_cluster_time_us() / 1000 + u64::from(u32::MAX);
+        let is_overloaded = self.is_overloaded();
         for mut backup in backups {
             backup.deadline_ms = backup.deadline_ms.min(max_deadline_ms);
             if !self.cluster.ownership.owns_key(backup.key) {
                 self.driver.send_reply(backup.waiter, Reply::Rejected(Rejection::OtherGroup));
+            } else if is_overloaded && self.rejects_early((&backup).into()) {
+                self.driver.send_reply(backup.waiter, Reply::Rejected(Rejection::Overloaded));
             } else if self.is_ready() {
                 batches.push(backup.key.to_prefix(), ShardInput::Backup(backup));
             } else {
@@ -57,6 +63,21 @@ impl<D: Driver> Node<D> {
             }
         }
         self.send_to_shards(&mut batches);
+    }
+
+    /// Returns whether [`Self::rejects_early`] can hold.
+    pub fn is_overloaded(&self) -> bool {
+        let now_us = self.driver.get_monotonic_us();
+        self.shard_loads.iter().any(|load| load.precedents.is_valid(now_us))
+    }
+
+    /// Returns whether a recent rejection implies that of `applicant`, whose id has no outcome here.
+    pub fn rejects_early(&self, applicant: Applicant) -> bool {
+        let load = &self.shard_loads[applicant.key.to_prefix().to_shard_index(self.settings.shard_count)];
+        let now_us = self.driver.get_monotonic_us();
+        let remaining_us =
+            applicant.compute_remaining_us(now_us.saturating_add_signed(self.view.load().clock_offset_us));
+        load.precedents.rejects_request(now_us, applicant, remaining_us) && !self.driver.may_have_outcome(applicant.key)
     }
 
     /// Reads an intent. `bound_slot` is the slot of a slot-bound id.

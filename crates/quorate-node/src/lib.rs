@@ -34,6 +34,7 @@ mod worker;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+pub use admission::Applicant;
 use arc_swap::ArcSwap;
 pub use block_scanner::BlockEntry;
 pub use builds::BuildBatch;

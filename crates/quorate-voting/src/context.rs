@@ -259,8 +259,9 @@ impl Context<'_> {
     pub fn compute_reply_timeout_us(&self) -> u64 {
         let (cluster, view) = (&self.shared.cluster, &self.shared.view);
         let delay_us = cluster.find_quorum_delay_us(view.suspected).or(cluster.find_quorum_delay_us(view.inactive));
+        // The fastest quorum may include executors that defer their builds.
         delay_us.map_or(cluster.max_round_trip_us, |delay_us| 2 * delay_us)
-            + self.compute_queue_margin_us()
+            + self.compute_queue_margin_us().max(2 * view.load_backlog_us.unwrap_or(0))
             + RETRY_MARGIN_US
     }
 

@@ -15,7 +15,11 @@ pub struct View {
     /// Peers whose backlog or excess round trip is above the suspicion timeout.
     pub slow: ExecutorSet,
     /// `inactive`, and the peers that are slower than the fastest quorum by the suspicion timeout.
+    pub delayed: ExecutorSet,
+    /// `delayed`, but under load only the peers that are much slower.
     pub suspected: ExecutorSet,
+    /// While several executors have backlogs at their CPUs, the longest of an unsuspected peer, in whole milliseconds.
+    pub load_backlog_us: Option<u64>,
     /// Those of `suspected` whose fault is not on this executor's own links.
     pub confirmed_suspects: ExecutorSet,
     /// Peers whose state feed is overdue with a slot that this executor has.

@@ -70,6 +70,19 @@ async fn only_a_promoted_or_rejected_backup_gets_a_reply_and_a_held_one_does_not
 }
 
 #[tokio::test]
+async fn call_that_an_overload_rejects_early_does_not_reach_the_engine() {
+    let fixture = Fixture::start();
+    *fixture.engine.early_rejected_key.lock() = Some(quorate_types::IntentKey::from_intent_id("rejected"));
+    let triggered_at_ms = Some(fixture.engine.get_time_ms());
+    let calls = [(1, "rejected"), (2, "admitted")]
+        .map(|(tag, intent_id)| create_call(tag, &Intent { triggered_at_ms, ..create_intent(intent_id) }));
+    let stream = OpenStream::open(&fixture, &fixture.token).await;
+    let (_, codes) = stream.finish_with(calls.into()).await.unwrap();
+    assert_eq!(codes, ["overloaded", "submitted"]);
+    assert_eq!(fixture.engine.list_requests().len(), 1);
+}
+
+#[tokio::test]
 async fn error_of_a_backup_is_told_from_that_of_a_call() {
     let fixture = Fixture::start();
     let mut stream = OpenStream::open(&fixture, &fixture.token).await;

@@ -155,6 +155,7 @@ pub struct MembershipTracker {
     unlogged_damage: Option<EarlierProgress>,
     progress_before_gap: Option<EarlierProgress>,
     sync_peak: view::RecentPeak,
+    load: view::LoadDetector,
     watermarks: watermarks::Watermarks,
     next_heartbeat_us: u64,
     next_progress_us: u64,
@@ -191,6 +192,7 @@ impl MembershipTracker {
             unlogged_damage: None,
             progress_before_gap: None,
             sync_peak: view::RecentPeak::default(),
+            load: view::LoadDetector::default(),
             watermarks: watermarks::Watermarks::new(progress.retention_watermark),
             next_heartbeat_us: 0,
             next_progress_us: 0,
@@ -437,7 +439,14 @@ impl MembershipTracker {
         let common_excess_us = excesses_us.get(self.cluster.get_quorum_size() - 2).copied().unwrap_or(0);
         let find_slow =
             |base_us: u64| all_peers.filter(|peer| get_excess_us(peer) > base_us + settings.suspicion_timeout_us);
-        let suspected = inactive | find_slow(common_excess_us);
+        let get_cpu_backlog_us = |peer: ExecutorIndex| {
+            peers[peer].heartbeat.backlog_us.saturating_sub(peers[peer].heartbeat.disk_backlog_us)
+        };
+        let own_backlog = (settings.own_index, self.local.backlog_us - self.local.disk_backlog_us);
+        let backlogs = (all_peers - inactive).iter().map(|peer| (peer, get_cpu_backlog_us(peer))).chain([own_backlog]);
+        let is_loaded = self.load.update_load(now_us, backlogs);
+        let suspected = inactive | find_slow(common_excess_us + if is_loaded { view::LOAD_MARGIN_US } else { 0 });
+        let max_backlog_us = (all_peers - suspected).iter().map(get_cpu_backlog_us).max().unwrap_or(0);
         let (newest_slot, slot_arrived_us) = self.newest_slot;
         let is_lagging = |peer: ExecutorIndex| {
             let due_us = slot_arrived_us + get_round_trip_us(peer) + settings.suspicion_timeout_us;
@@ -465,7 +474,9 @@ impl MembershipTracker {
             inactive,
             overdue: all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us / 2)),
             slow: find_slow(0),
+            delayed: inactive | find_slow(common_excess_us),
             suspected,
+            load_backlog_us: is_loaded.then_some(max_backlog_us / 1000 * 1000),
             confirmed_suspects: suspected
                 .filter(|peer| view::is_suspicion_confirmed(&self.cluster, peers, inactive, peer)),
             lagging: all_peers.filter(is_lagging),

@@ -17,6 +17,28 @@ const AVERAGING_PERIOD_US: u64 = 100_000;
 const STALLED_DISK_BACKLOG_US: u64 = 2_000_000;
 const STALLED_DISK_HOLD_US: u64 = 10_000_000;
 
+/// Under load, a peer is suspected only if it is this much slower still. Relays, exclusions and rival claims would add to
+/// the load that delays it. See `journal/overload-at-capacity.md`.
+pub(super) const LOAD_MARGIN_US: u64 = 100_000;
+const MIN_LOAD_BACKLOG_US: u64 = 10_000;
+const LOAD_HOLD_US: u64 = 500_000;
+
+/// Tells a load from a fault: a backlog at one executor's CPU may be its fault, but not backlogs at several.
+#[derive(Default)]
+pub(super) struct LoadDetector {
+    backlogged_until_us: [u64; MAX_EXECUTOR_COUNT],
+}
+
+impl LoadDetector {
+    /// Returns whether several executors have lately had a backlog.
+    pub fn update_load(&mut self, now_us: u64, backlogs_us: impl Iterator<Item = (ExecutorIndex, u64)>) -> bool {
+        for (index, _) in backlogs_us.filter(|&(_, backlog_us)| backlog_us >= MIN_LOAD_BACKLOG_US) {
+            self.backlogged_until_us[index] = now_us + LOAD_HOLD_US;
+        }
+        self.backlogged_until_us.iter().filter(|&&until_us| now_us < until_us).count() > 1
+    }
+}
+
 /// The highest sample of the last one to two [`PEAK_PERIOD_US`].
 #[derive(Default)]
 pub(super) struct RecentPeak {

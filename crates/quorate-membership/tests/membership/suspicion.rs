@@ -67,3 +67,14 @@ fn silent_peer_stays_inactive_until_its_next_heartbeat() {
     tracker.advance_state(now_ms * 1000, &local);
     assert_eq!(tracker.get_view().inactive, ExecutorSet::EMPTY);
 }
+
+#[test]
+fn backlog_is_a_fault_of_one_executor_but_a_load_of_two() {
+    let slow = ExecutorSet::from_index(2);
+    for (backlogs_ms, expected) in [([0, 0, 100], slow), ([0, 20, 100], ExecutorSet::EMPTY), ([0, 20, 200], slow)] {
+        let find_heartbeat =
+            |peer: usize, now_ms| Some(Heartbeat { backlog_us: backlogs_ms[peer] * 1000, ..create_heartbeat(now_ms) });
+        let view = run_tracker(FAULT_MS + 100, find_heartbeat).get_view();
+        assert_eq!((view.delayed, view.suspected), (slow, expected), "backlogs_ms={backlogs_ms:?}");
+    }
+}

@@ -9,6 +9,7 @@
 mod build_estimator;
 mod fair_share;
 mod path;
+mod precedents;
 mod priorities;
 mod queue_estimator;
 
@@ -21,6 +22,8 @@ use quorate_wire::{CONGESTION_DELAY_US, LedgerDelay};
 
 pub(super) use self::fair_share::compute_token_budget;
 pub(super) use self::path::{PathMonitor, QuorumPath};
+pub use self::precedents::Applicant;
+pub(super) use self::precedents::{PrecedentRecorder, PublishedPrecedents};
 pub(super) use self::priorities::PriorityAdmission;
 use self::queue_estimator::{MIN_IN_FLIGHT_COUNT, QueueEstimator};
 
@@ -28,6 +31,11 @@ use self::queue_estimator::{MIN_IN_FLIGHT_COUNT, QueueEstimator};
 const MIN_OVERLOAD_QUEUE_US: u64 = 150_000;
 /// ...and ends after this long without a standing queue or a rejection.
 const OVERLOAD_HOLD_US: u64 = 200_000;
+
+/// Lower ranks are rejected first. The key decides, so that a request that tries several ingresses is not admitted more often.
+fn get_rank(key: IntentKey) -> u8 {
+    key.0[15]
+}
 
 /// The unfinished intents of a shard, from all ingresses.
 #[derive(Clone, Copy)]
@@ -116,8 +124,7 @@ impl Admission {
         if counts.is_light_token() {
             return queue_us < slack_us.max(CONGESTION_DELAY_US);
         }
-        // The key decides, so that a request that tries several ingresses is not admitted more often.
-        let key_limit_us = low_us + (high_us - low_us) * u64::from(key.0[15]) / 256;
+        let key_limit_us = low_us + (high_us - low_us) * u64::from(get_rank(key)) / 256;
         let limit_us = if now_us < self.standing_until_us { key_limit_us } else { budget_us };
         let predicted_us = self.estimator.predict_queue_us(now_us, path.round_trip_us).max(path.reported_queue_us);
         let is_admitted = !is_flooded && predicted_us <= limit_us.max(CONGESTION_DELAY_US);

@@ -10,9 +10,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use futures::channel::oneshot;
-use quorate_types::{BlockTime, IntentKey, Priority, Slot, TokenId};
+use quorate_types::{BlockTime, Priority, Slot, TokenId};
 use quorate_voting::{ClientRequest, PREFETCH_BATCH_COUNT, Shard};
 use quorate_wire::{BatchMessage, Message, RefusalStep, Rejection, Reply};
 
@@ -20,7 +21,9 @@ use self::backups::HeldBackups;
 use self::calls::HeldCalls;
 use self::deferred::{DeferredInputs, DeferredWork};
 use self::log_queue::LogQueue;
-use super::admission::{PriorityAdmission, UnfinishedCounts, compute_token_budget};
+use super::admission::{
+    Applicant, PrecedentRecorder, PriorityAdmission, PublishedPrecedents, UnfinishedCounts, compute_token_budget,
+};
 use super::{BuildBatch, Driver, Node, RouterInput, ShardInput};
 
 /// The cost of a pass's deferred work while builds wait for less than the delay below, and otherwise.
@@ -37,6 +40,8 @@ pub struct ShardLoad {
     unfinished_count: AtomicU64,
     live_count: AtomicU64,
     earliest_close: AtomicCell<Option<BlockTime>>,
+    /// The gateway reads them for each call, so they have their own cache line.
+    pub precedents: CachePadded<PublishedPrecedents>,
 }
 
 impl ShardLoad {
@@ -74,6 +79,8 @@ pub struct ShardWorker<D: Driver> {
     /// The cluster time of the present step.
     time_us: u64,
     admission: PriorityAdmission,
+    precedents: PrecedentRecorder,
+    hears_all_peers: bool,
     deferred_inputs: DeferredInputs<D::Waiter>,
     backups: HeldBackups<D::Waiter>,
     calls: HeldCalls<D::Waiter>,
@@ -100,6 +107,8 @@ impl<D: Driver> ShardWorker<D> {
             now_us: 0,
             time_us: 0,
             admission: PriorityAdmission::default(),
+            precedents: PrecedentRecorder::default(),
+            hears_all_peers: false,
             deferred_inputs: DeferredInputs::new(),
             backups: HeldBackups::new(),
             calls: HeldCalls::new(),
@@ -147,9 +156,12 @@ impl<D: Driver> ShardWorker<D> {
         let path = self.node.quorum_path.load();
         self.admission.start_pass(self.now_us, path, self.shard.get_backlog_us(), self.shard.get_build_queue_lengths());
         self.backups.set_path(path);
+        self.calls.set_queue(path.map_or(0, |path| path.reported_queue_us));
+        self.hears_all_peers = (view.inactive | view.overdue).is_empty();
         self.admit_inputs(inputs);
         self.promote_backups();
         self.node.driver.send_replies(&mut self.admission_replies);
+        self.precedents.publish_precedents(self.now_us, &self.node.shard_loads[self.shard_index].precedents);
         self.handle_deferred_inputs();
         let has_backlog = self.node.is_batching(self.now_us) || self.shard.has_backlog();
         if self.calls.find_timeout_us().is_some_and(|due_us| due_us <= self.now_us || !has_backlog) {
@@ -213,7 +225,8 @@ impl<D: Driver> ShardWorker<D> {
 
     fn admit_input(&mut self, input: ShardInput<D::Waiter>) {
         let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
-        let is_rejected = matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request.key, request.token, request.flags.priority, request.deadline_ms));
+        let is_rejected =
+            matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request.into()));
         if is_rejected || is_deferred && self.deferred_inputs.is_full() {
             let rejection = input.into_waiter().map(|waiter| (waiter, Reply::Rejected(Rejection::Overloaded)));
             return self.admission_replies.extend(rejection);
@@ -246,7 +259,10 @@ impl<D: Driver> ShardWorker<D> {
             self.backups.pop_due(self.now_us, self.time_us / 1000, |key| self.shard.has_request(key))
         {
             // In an overload this saves the validation of every rejected trigger's backup.
-            let is_admitted = self.admits_request(backup.key, backup.token, backup.priority, backup.deadline_ms);
+            // While every peer responds, the ingress has rejected the request or is about to forward it.
+            let is_redundant = self.hears_all_peers
+                && self.admission.is_rejecting(self.now_us, backup.priority, self.count_unfinished(backup.token));
+            let is_admitted = !is_redundant && self.admits_request((&backup).into());
             let reply = if is_admitted { Reply::Promoted } else { Reply::Rejected(Rejection::Overloaded) };
             self.admission_replies.push((backup.waiter, reply));
         }
@@ -318,22 +334,31 @@ impl<D: Driver> ShardWorker<D> {
         let _ = reply.send(result);
     }
 
-    /// A known intent and an expired trigger add no build, and get their usual answers.
-    fn admits_request(&mut self, key: IntentKey, token: Option<TokenId>, priority: Priority, deadline_ms: u64) -> bool {
-        let counts = UnfinishedCounts {
+    fn count_unfinished(&self, token: Option<TokenId>) -> UnfinishedCounts {
+        UnfinishedCounts {
             token_count: self.shard.get_token_unfinished_count(token) as u64,
             total_count: self.count_live_intents(),
             active_token_count: self.shard.count_active_tokens() as u64,
-        };
+        }
+    }
+
+    /// A known intent adds no build, and gets its usual answer. The refusal of an expired trigger costs as much as a landing.
+    fn admits_request(&mut self, applicant: Applicant) -> bool {
+        let Applicant { key, token, priority, deadline_ms } = applicant;
+        let counts = self.count_unfinished(token);
         // A token's other intents leave room for those with a high priority.
         let token_count = if priority == Priority::High { counts.token_count / 2 } else { counts.token_count };
         let has_memory = counts.total_count
             <= compute_token_budget(self.node.get_max_live_count_per_shard(), token_count, counts.total_count);
-        let remaining_us = (deadline_ms * 1000).checked_sub(self.time_us);
-        let has_time = remaining_us.is_none_or(|remaining_us| {
-            self.admission.admits_request(self.now_us, (key, priority), remaining_us, counts)
-        });
-        has_memory && has_time || self.shard.has_intent(key) || self.node.driver.may_have_outcome(key)
+        let has_time = match (deadline_ms * 1000).checked_sub(self.time_us) {
+            Some(remaining_us) => self.admission.admits_request(self.now_us, (key, priority), remaining_us, counts),
+            None => !self.admission.is_rejecting(self.now_us, Priority::Low, counts),
+        };
+        if has_memory && has_time || self.shard.has_intent(key) || self.node.driver.may_have_outcome(key) {
+            return true;
+        }
+        self.precedents.record_rejection(applicant, applicant.compute_remaining_us(self.time_us));
+        false
     }
 
     /// Returns false if `message` counts as lost, because it would add to too many unfinished intents. Clients are rejected

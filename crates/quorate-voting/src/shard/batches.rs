@@ -217,7 +217,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let (mut tie_breaker, view) = (TieBreaker::from_key(batch.names[0].key), &self.shared.view);
         if batch.names.len() > 1 && self.shared.build_queue.is_deferring(self.now_us) {
             let impaired =
-                view.suspected | view.lagging | view.unable_to_submit | self.shared.get_divergent_peers(self.now_us);
+                view.delayed | view.lagging | view.unable_to_submit | self.shared.get_divergent_peers(self.now_us);
             tie_breaker.builders = self.build_shares.choose_builders(&self.shared.cluster, impaired);
         }
         tie_breaker

@@ -74,7 +74,8 @@ impl BuildPlan {
         let Some(report_delay_us) = context.shared.cluster.find_report_delay_us(ingress) else { return false };
         // A vote may exclude an executor that its author suspects.
         let view = &context.shared.view;
-        let suspects = view.suspected_at.iter().fold(view.suspected, |union, &suspected| union | suspected);
+        let suspects =
+            view.suspected_at.iter().fold(find_slow_builders(context), |union, &suspected| union | suspected);
         if !has_nearer_quorum(context, ingress, suspects, view.unable_to_submit) {
             return false;
         }
@@ -104,9 +105,17 @@ fn choose_build_role(context: &Context, candidates: &Candidates) -> BuildRole {
         [candidate] if candidate.sender == own_index && context.queries.get_spending().has_had_caps() => {
             BuildRole::Claiming
         }
-        [candidate] if has_nearer_quorum(context, candidate.sender, view.suspected, view.inactive) => BuildRole::Backup,
+        [candidate] if has_nearer_quorum(context, candidate.sender, find_slow_builders(context), view.inactive) => {
+            BuildRole::Backup
+        }
         _ => BuildRole::Needed,
     }
+}
+
+/// An ingress that chooses the builders avoids the delayed ones, so no other executor need repeat their builds.
+fn find_slow_builders(context: &Context) -> ExecutorSet {
+    let view = &context.shared.view;
+    if context.header.tie_breaker.builders.is_empty() { view.delayed } else { view.suspected }
 }
 
 /// Returns whether a quorum of healthy peers precedes this executor: the builders that `ingress` has chosen, and then

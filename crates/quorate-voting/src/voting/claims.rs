@@ -21,7 +21,7 @@ use crate::timer::Timer;
 
 /// How much later than its predecessor's claim would arrive an executor issues its own, on links without queues.
 const TURN_US: u64 = 4_000;
-/// An ingress that responds gets this much longer, or this part of the remaining window if that is less. A rival claim
+/// An ingress that responds gets this much longer, or this part of the remaining window if that is less, and twice that under load. A rival claim
 /// dissolves a batch, so one for each stall of a busy ingress would turn a backlog into a collapse.
 const INGRESS_MARGIN_US: u64 = 40_000;
 const REMAINING_TIME_PER_INGRESS_MARGIN: u64 = 6;
@@ -186,7 +186,10 @@ impl Claims {
         let remaining_us = if awaits_ingress { context.get_deadline_us().saturating_sub(since_us) } else { 0 };
         earlier.iter().map(compute_detour_us).max().unwrap_or(0)
             + (earlier.len() + turn_count) as u64 * TURN_US
-            + INGRESS_MARGIN_US.min(remaining_us / REMAINING_TIME_PER_INGRESS_MARGIN)
+            + match view.load_backlog_us {
+                Some(_) => (2 * INGRESS_MARGIN_US).min(2 * remaining_us / REMAINING_TIME_PER_INGRESS_MARGIN),
+                None => INGRESS_MARGIN_US.min(remaining_us / REMAINING_TIME_PER_INGRESS_MARGIN),
+            }
     }
 
     /// Takes the next step toward a reservation for `build`, which has none.

@@ -40,7 +40,7 @@ fn find_possible_origins(view: &View, remaining_us: u64) -> ExecutorSet {
 /// reports is a cut link, and counts only with `includes_cut_links`.
 fn find_impaired_executors(context: &Context, faulty: ExecutorSet, includes_cut_links: bool) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
-    let suspects = view.suspected | view.overdue | view.lagging | context.get_divergent_peers();
+    let suspects = view.delayed | view.overdue | view.lagging | context.get_divergent_peers();
     // A backlog makes every executor slow, and votes without an exclusion would then add transmissions to the ledger.
     if faulty.is_empty() && context.shared.build_queue.is_deferring(context.now_us) {
         return suspects;
@@ -73,7 +73,8 @@ pub fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismat
     // A certificate without a lagging or divergent executor, or without two impaired ones, may need the spare one.
     let (spare, impaired) = (cluster.get_spare_executors(ingress), find_impaired_executors(context, faulty, true));
     let unreliable = view.lagging | context.get_divergent_peers();
-    let can_spare = (faulty | (unreliable - spare)).is_empty() && impaired.len() <= 1;
+    let needed = spare & context.header.tie_breaker.builders;
+    let can_spare = (faulty | (unreliable - spare) | needed).is_empty() && impaired.len() <= 1;
     let excluded = (if can_spare { spare } else { faulty }) - find_possible_origins(view, remaining_us);
     // An exclusion serves only a later round, and without a healthy quorum or the time for one any vote is welcome.
     // The ends of a cut link still vote, because their peers relay the requests.
