@@ -16,8 +16,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from h2.config import H2Configuration
 from h2.connection import H2Connection
 from h2.events import RequestReceived
-from quorate import Client, ClientOptions, Endpoint, ExecutorClient, RejectedError, transport
+from quorate import Client, ClientOptions, Endpoint, ExecutorClient, RejectedError, subscription, transport
 from quorate.channel import CONNECT_TIMEOUT_S
+from quorate.directory import Target
 from quorate.v1.executor_pb2 import ReplyBatch, ServerState
 from quorate.v1.status_pb2 import OutcomePage
 
@@ -123,6 +124,19 @@ async def test_messages_before_an_error_and_a_reset_are_delivered():
         assert (await first_page, await anext(pages)) == messages
         with pytest.raises(RejectedError, match="unauthenticated"):
             await anext(pages)
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+async def test_subscription_leaves_an_open_stream_whose_executor_stalls_or_moves(monkeypatch, has_moved):
+    monkeypatch.setattr(subscription, "CHECKPOINT_TIMEOUT_S", 1e9 if has_moved else 0)
+    async with run_server() as (options, requests):
+        groups = {"g0": [Target(options.endpoints[0])]}
+        async with contextlib.aclosing(subscription.follow_outcomes(options, groups.copy, "earliest", None)) as pages:
+            for time_ms in (1, 2):
+                page, connection = asyncio.ensure_future(anext(pages)), await requests.get()
+                groups["g0"] = [Target(options.endpoints[0], str(time_ms) if has_moved else None)]
+                connection.send_messages(OutcomePage(next_cursor="a", checkpoint_time_ms=time_ms))
+                assert (await page).checkpoint_time_ms == time_ms
 
 
 async def test_stream_that_ends_with_a_request_timeout_is_opened_again():

@@ -9,6 +9,7 @@ import json
 import time
 from collections.abc import AsyncGenerator, Callable
 from dataclasses import asdict, dataclass
+from typing import NoReturn
 
 from .directory import Target
 from .errors import ConfigError, RejectedError, create_field_error, create_unreachable_error
@@ -113,7 +114,6 @@ class GroupReader:
             name, cursor = target.endpoint.name, self.position.cursor
             try:
                 await self._read_executor(target)
-                self.failures[name] = False
             except ConfigError:
                 self.failures[name] = False
             except RejectedError as error:
@@ -125,8 +125,8 @@ class GroupReader:
                 if 2 * sum(self.failures.values()) > len(targets):
                     raise
 
-    async def _read_executor(self, target: Target) -> None:
-        """Returns once the executor has moved, or its checkpoint stands still."""
+    async def _read_executor(self, target: Target) -> NoReturn:
+        """Also raises once the executor has moved, or its checkpoint stands still."""
         name, transport, progress_at_s = target.endpoint.name, Transport(target, self.options), time.monotonic()
         message = self.position.create_request(name, self.token)
         # Without a document, the seeds stand for all groups.
@@ -144,7 +144,9 @@ class GroupReader:
                     if (outcomes := self.position.record_page(name, page)) is not None:
                         await self.pages.put(GroupPage(self.group, outcomes, self.position.cursor))
                     if is_stalled:
-                        return
+                        break
+                # A return would wait for the end of the stream.
+                raise create_unreachable_error(f"{name} has moved, or its checkpoint stands still")
 
 
 def parse_cursor(cursor: str, groups: list[str]) -> dict[str, GroupCursor | None]:
