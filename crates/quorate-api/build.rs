@@ -1,11 +1,17 @@
 //! Generates the messages and the service from `proto/`, without `protoc`.
 
 const PROTO_DIRECTORY: &str = "../../proto";
+const ENCODED_PAGE_TYPE: &str = ".quorate.v1.EncodedOutcomePage";
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed={PROTO_DIRECTORY}");
-    let descriptors = protox::compile(["quorate/v1/executor.proto"], [PROTO_DIRECTORY])?;
+    let mut descriptors = protox::compile(["quorate/v1/executor.proto"], [PROTO_DIRECTORY])?;
     let mut builder = tonic_prost_build::configure().bytes(".").extern_path(".quorate.v1.Call", "crate::Call");
+    let methods = descriptors.file.iter_mut().flat_map(|file| &mut file.service).flat_map(|each| &mut each.method);
+    for method in methods.filter(|method| method.name() == "StreamOutcomes") {
+        method.output_type = Some(ENCODED_PAGE_TYPE.to_owned());
+    }
+    builder = builder.extern_path(ENCODED_PAGE_TYPE, "crate::EncodedOutcomePage");
     // The messages of these files are also the HTTP API's JSON shapes.
     let status_files = descriptors
         .file

@@ -5,6 +5,7 @@
 mod call;
 pub mod config;
 mod datagram;
+mod encoded_page;
 mod error;
 mod intent;
 mod intent_id;
@@ -16,6 +17,7 @@ mod protobuf;
 
 pub use call::{Call, Operation};
 pub use datagram::{DATAGRAM_KEY_BYTES, DatagramHeader, DatagramKey, MAX_DATAGRAM_BYTES};
+pub use encoded_page::EncodedOutcomePage;
 pub use error::{ApiError, CODE_TRAILER, ErrorCode};
 pub use intent::Intent;
 pub use intent_id::parse_intent_id;

@@ -1,14 +1,17 @@
 //! Calls to one executor: status, explanations, the emergency stop and the outcome stream.
 
 use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{Stream, StreamExt};
 use http::StatusCode;
 use http::response::Parts;
 use http_body_util::{BodyExt, Limited};
 use hyper_util::client::legacy::connect::HttpConnector;
+use prost::Message;
 use quorate_api::config::Endpoint;
 use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
@@ -16,7 +19,7 @@ use quorate_api::proto::{
     FoundOutcomes, GetStatusRequest, GetTemporarySignerRequest, OutcomePage, SetStoppedRequest, StopState,
     StoredOutcome, StreamOutcomesRequest, executor_client,
 };
-use quorate_api::{ApiError, ErrorCode};
+use quorate_api::{ApiError, EncodedOutcomePage, ErrorCode};
 use quorate_types::{Address, Backoff};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
@@ -313,11 +316,14 @@ impl ReconnectBackoff {
     }
 }
 
+type Pages = Pin<Box<dyn Stream<Item = Result<OutcomePage, ApiError>> + Send + Sync>>;
+
 /// One executor's outcomes in the order of its store, without gaps or repeats across reconnects.
 pub struct OutcomeSubscription {
     executor: ExecutorClient,
     request: StreamOutcomesRequest,
-    pages: Option<Streaming<OutcomePage>>,
+    /// Pages that are read ahead count for the cursor only once they are returned.
+    pages: Option<Pages>,
 }
 
 impl OutcomeSubscription {
@@ -346,11 +352,26 @@ impl OutcomeSubscription {
             Some(pages) => pages,
             None => {
                 let request = self.request.clone();
-                self.pages.insert(self.executor.connect().await?.stream_outcomes(request).await?.into_inner())
+                self.pages
+                    .insert(decode_pages(self.executor.connect().await?.stream_outcomes(request).await?.into_inner()))
             }
         };
-        pages.message().await?.ok_or_else(|| ErrorCode::Unreachable.with_message("the executor ended the stream"))
+        pages.next().await.ok_or_else(|| ErrorCode::Unreachable.with_message("the executor ended the stream"))?
     }
+}
+
+/// Decodes long pages on the runtime's blocking threads, several at once, and returns all in their order.
+fn decode_pages(pages: Streaming<EncodedOutcomePage>) -> Pages {
+    const MAX_INLINE_BYTES: usize = 32 << 10;
+    const MAX_DECODED_PAGE_COUNT: usize = 4;
+    let decode_page = async |page: Result<EncodedOutcomePage, Status>| match page? {
+        page if page.encoded_len() <= MAX_INLINE_BYTES => page.to_page(),
+        page => {
+            let result = tokio::task::spawn_blocking(move || page.to_page()).await;
+            result.map_err(|error| ErrorCode::Internal.with_message(error))?
+        }
+    };
+    Box::pin(pages.map(decode_page).buffered(MAX_DECODED_PAGE_COUNT))
 }
 
 #[cfg(test)]

@@ -5,13 +5,13 @@ use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use quorate_api::EncodedOutcomePage;
 use quorate_api::limits::MAX_MESSAGE_BYTES;
 use quorate_api::proto::executor_server::{Executor, ExecutorServer};
 use quorate_api::proto::{
     CallBatch, ClearAlarmsRequest, ClearedAlarms, ExecutorStatus, ExplainIntentRequest, Explanation,
     FindOutcomesRequest, FoundOutcomes, GetIntentRequest, GetStatusRequest, GetTemporarySignerRequest, IntentAnswer,
-    OutcomePage, SetStoppedRequest, SettleIntentRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest,
-    TemporarySigner,
+    SetStoppedRequest, SettleIntentRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest, TemporarySigner,
 };
 use quorate_api::{ApiError, ErrorCode, Intent};
 use quorate_config::Scope;
@@ -66,7 +66,7 @@ impl GrpcService {
 #[tonic::async_trait]
 impl Executor for GrpcService {
     type StreamIntentsStream = IntentStream;
-    type StreamOutcomesStream = BoxStream<'static, Result<OutcomePage, Status>>;
+    type StreamOutcomesStream = BoxStream<'static, Result<EncodedOutcomePage, Status>>;
 
     async fn stream_intents(
         &self,
@@ -117,13 +117,13 @@ impl Executor for GrpcService {
         let (caller, request) = self.authorize(request, Scope::Read)?;
         let (tokens, token_hash) = (self.service.tokens.clone(), caller.record.sha256);
         let pages = match MergedReader::open(&self.service, &caller, &request, false).await.transpose() {
-            Some(reader) => reader.map(|reader| reader.into_pages().boxed()),
+            Some(reader) => reader.map(|reader| reader.into_pages().map(|page| page.map(Into::into)).boxed()),
             None => OutcomeReader::open(self.service.clone(), caller, request)
                 .await
                 .map(|reader| reader.into_pages().boxed()),
         };
         self.respond(pages.map(|pages| {
-            let check_token = move |page: Result<OutcomePage, ApiError>| -> Result<_, ApiError> {
+            let check_token = move |page: Result<EncodedOutcomePage, ApiError>| -> Result<_, ApiError> {
                 let page = page?;
                 tokens.find_caller(&token_hash)?.check_scope(Scope::Read)?;
                 Ok(page)

@@ -28,15 +28,19 @@ const MAX_FORMATTED_PAGE_COUNT: usize = 3;
 struct UnformattedPage(OutcomePage, Vec<(u64, Outcome)>);
 
 impl UnformattedPage {
-    async fn format_rows(self, service: &Arc<Service>, caller: &Caller) -> Result<OutcomePage, ApiError> {
+    async fn format_rows<T: From<OutcomePage> + Send + 'static>(
+        self,
+        service: &Arc<Service>,
+        caller: &Caller,
+    ) -> Result<T, ApiError> {
         let Self(page, outcomes) = self;
         if outcomes.is_empty() {
-            return Ok(page);
+            return Ok(page.into());
         }
         let format = move |service: &Service| {
             let (names, executor_names) = (service.update_names(), &service.settings.executor_names);
             let rows = outcomes.iter().map(|(_, outcome)| names.describe_outcome(outcome, executor_names));
-            Ok(OutcomePage { outcomes: rows.collect(), ..page })
+            Ok(OutcomePage { outcomes: rows.collect(), ..page }.into())
         };
         service.run_read(caller, format).await
     }
@@ -100,7 +104,7 @@ impl OutcomeReader {
 
     /// Returns the pages in order: the first at once, and each later one after at most [`PAGE_INTERVAL`]. Tasks read and format them,
     /// so that a consumer that stalls holds none of its token's permits.
-    pub fn into_pages(mut self) -> impl Stream<Item = Result<OutcomePage, ApiError>> {
+    pub fn into_pages<T: From<OutcomePage> + Send + 'static>(mut self) -> impl Stream<Item = Result<T, ApiError>> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(MAX_FORMATTED_PAGE_COUNT);
         tokio::spawn(async move {
             let mut wait = Duration::ZERO;

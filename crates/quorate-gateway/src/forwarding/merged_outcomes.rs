@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{BoxStream, SelectAll};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use quorate_api::proto::{OutcomePage, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode};
 use quorate_types::GroupId;
@@ -255,6 +255,7 @@ impl GroupSource {
             let request = create_request(request.clone(), self.caller.get_authorization());
             async move { wait_for_response(client.stream_outcomes(request)).await }
         };
-        Ok(self.forwarder.call_in_turn(self.group, &targets, open_stream).await?.map_err(ApiError::from).boxed())
+        let pages = self.forwarder.call_in_turn(self.group, &targets, open_stream).await?;
+        Ok(pages.map(|page| page?.to_page()).boxed())
     }
 }

@@ -324,7 +324,9 @@ async fn outcome_stream_has_each_outcome_of_every_group_once_and_outlasts_a_grou
     OWNERS.into_iter().for_each(|index| groups.start_gateway(index));
     let mut keys = Vec::new();
     while keys.len() < 5 {
-        keys.extend(pages.message().await.unwrap().unwrap().outcomes.into_iter().map(|row| row.intent_key));
+        keys.extend(
+            pages.message().await.unwrap().unwrap().to_page().unwrap().outcomes.into_iter().map(|row| row.intent_key),
+        );
     }
     assert_eq!(keys, later_keys[1]);
 }
