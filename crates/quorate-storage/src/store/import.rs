@@ -43,14 +43,21 @@ impl<'a> Importer<'a> {
     pub fn import_outcomes(&mut self, outcomes: &[Outcome]) -> Result<usize> {
         let mut added_count = 0;
         for chunk in outcomes.chunks(CHUNK_COUNT) {
-            while self.shared.spare_table.lock().is_none() || self.shared.tables.load().len() > RETAINED_TABLE_COUNT + 1
-            {
+            while self.has_backlog() {
                 self.shared.check_failure()?;
                 std::thread::sleep(POLL_INTERVAL);
             }
             added_count += self.import_chunk(chunk)?;
         }
         Ok(added_count)
+    }
+
+    /// The indexer supplies the next table between two segments, so the import goes on while the present one has room.
+    fn has_backlog(&self) -> bool {
+        let (layout, count) = (&self.shared.layout, self.shared.get_count());
+        let needs_table = (layout.split_sequence(count).1 + CHUNK_COUNT) as u64 > layout.segment_capacity * 7 / 8;
+        needs_table && self.shared.spare_table.lock().is_none()
+            || self.shared.tables.load().len() > RETAINED_TABLE_COUNT + 1
     }
 
     pub fn list_unknown_keys(&mut self, keys: Vec<IntentKey>) -> Result<Vec<IntentKey>> {
