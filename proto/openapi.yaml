@@ -181,15 +181,22 @@ paths:
     get:
       operationId: getStatus
       summary: Show this executor's health and its view of its peers. Scope `read`.
+      parameters:
+        - name: group
+          in: query
+          description: For another group, such as `g1`, the status is that of its nearest executor that answers, or a 503.
+          schema: { type: string }
       responses:
         "200":
           description: Also served during recovery. proto/quorate/v1/status.proto describes each field.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/ExecutorStatus" }
+        "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/RateLimited" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/cluster:
     get:
       operationId: getCluster

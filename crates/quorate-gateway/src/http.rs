@@ -22,7 +22,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::calls::resolve_wait_ms;
-use crate::forwarding::MergedReader;
+use crate::forwarding::{MergedReader, parse_group};
 use crate::history::Sample;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
@@ -268,9 +268,21 @@ async fn find_outcomes(context: RequestContext, body: Bytes) -> Result<Json<Foun
     Ok(Json(service.find_outcomes(&caller, FindOutcomesRequest { intent_ids, intent_keys }).await?))
 }
 
-async fn get_status(context: RequestContext) -> Result<Json<ExecutorStatus>, HttpError> {
-    let (service, _) = context.authorize(Scope::Read)?;
-    Ok(Json(service.get_status().await?))
+#[derive(Deserialize)]
+struct StatusParameters {
+    group: Option<String>,
+}
+
+async fn get_status(
+    context: RequestContext,
+    parameters: Parameters<StatusParameters>,
+) -> Result<Json<ExecutorStatus>, HttpError> {
+    let (service, caller) = context.authorize(Scope::Read)?;
+    let group = parameters?.0.group.map(|name| parse_group(&service, &name)).transpose()?;
+    Ok(Json(match service.settings.forwarder.as_ref().zip(group) {
+        Some((forwarder, group)) if group != forwarder.get_own_group() => forwarder.get_status(&caller, group).await?,
+        _ => service.get_status().await?,
+    }))
 }
 
 async fn get_cluster(State(service): State<Arc<Service>>) -> Json<SignedPublicDocument> {

@@ -93,6 +93,19 @@ export class Directory {
     return [...new Set(this.seeds.flatMap(findGroups).map(([name]) => name))];
   }
 
+  /**
+   * Returns the executors for a client's streams: those of its first seed's group. If the seeds are in several groups, they
+   * take the first indexes, so that a dead group leaves executors that forward.
+   */
+  listCallTargets(): Target[] {
+    const [groups, names] = [this.listGroups(), this.listSeedGroups()];
+    const firstGroup = groups.get(names[0] ?? [...groups.keys()][0]!)!;
+    if (names.length <= 1) return firstGroup;
+    const members = names.flatMap((name) => groups.get(name)!);
+    const seeds = this.seeds.flatMap(({ name }) => members.filter((member) => member.name === name));
+    return [...new Set([...seeds, ...firstGroup])].slice(0, Math.max(seeds.length, firstGroup.length));
+  }
+
   #leadsTo(seed: Endpoint, { machineName }: Target): boolean {
     return machineName !== undefined && this.#responders.get(seed) === machineName;
   }

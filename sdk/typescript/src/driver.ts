@@ -22,14 +22,13 @@ function createClosedError(): RejectedError {
 }
 
 /**
- * It has streams to one group, whose executors forward the calls that other groups own. Emits `change` when a stream has
- * opened, ended or reported a new state.
+ * It has streams to one set of executors, which forward the calls that other groups own. Emits `change` when a stream
+ * has opened, ended or reported a new state.
  */
 export class Driver extends EventEmitter<{ change: [] }> {
   readonly router: Router;
   /** By endpoint index. */
   readonly targets: Target[];
-  #group: string | undefined;
   /** By endpoint index: ends the present stream, or the wait for the next one. */
   readonly #attempts: AbortController[] = [];
   readonly wallClock = new WallClock(Date.now(), monotonicClock.getTimeMs());
@@ -46,8 +45,7 @@ export class Driver extends EventEmitter<{ change: [] }> {
     private readonly discovery: Discovery,
   ) {
     super();
-    this.#group = discovery.directory.listSeedGroups()[0];
-    this.targets = this.#listTargets();
+    this.targets = discovery.directory.listCallTargets();
     discovery.onReply = () => this.#updateTargets();
     const regions = this.targets.map((target) => target.region);
     this.router = new Router(regions, options.region, randomInt(2 ** 32), {
@@ -130,15 +128,9 @@ export class Driver extends EventEmitter<{ change: [] }> {
     return groups;
   }
 
-  #listTargets(): Target[] {
-    const groups = this.discovery.directory.listGroups();
-    if (this.#group === undefined || !groups.has(this.#group)) [this.#group] = groups.keys();
-    return groups.get(this.#group!)!;
-  }
-
   /** A group that succeeds the client's own may have another size. Surplus endpoints then repeat its executors. */
   #updateTargets(): void {
-    const targets = this.#listTargets();
+    const targets = this.discovery.directory.listCallTargets();
     for (const [index, previous] of this.targets.entries()) {
       this.targets[index] = targets[index % targets.length]!;
       if (!isSameTarget(previous, this.targets[index])) this.#attempts[index]?.abort();

@@ -1,10 +1,12 @@
-//! Reads that one executor of a key's owner answers from its own state: explanations and stored outcomes.
+//! Reads that one executor of another group answers from its own state: its status, explanations and stored outcomes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quorate_api::ApiError;
-use quorate_api::proto::{ExplainIntentRequest, Explanation, FindOutcomesRequest, FoundOutcomes};
+use quorate_api::proto::{
+    ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest, FoundOutcomes, GetStatusRequest,
+};
 use quorate_config::ForwardingTarget;
 use quorate_types::{GroupId, IntentKey};
 
@@ -14,6 +16,15 @@ use crate::service::Service;
 use crate::tokens::Caller;
 
 impl Forwarder {
+    pub(crate) async fn get_status(&self, caller: &Caller, group: GroupId) -> Result<ExecutorStatus, ApiError> {
+        let targets = self.config.load().list_forwarding_targets(group);
+        let get_status = |mut client: GrpcClient| {
+            let request = create_request(GetStatusRequest {}, caller.get_authorization());
+            async move { wait_for_response(client.get_status(request)).await }
+        };
+        self.call_in_turn(group, &targets, get_status).await
+    }
+
     pub(crate) async fn explain_intent(
         &self,
         caller: &Caller,

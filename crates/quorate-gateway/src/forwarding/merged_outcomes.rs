@@ -12,7 +12,7 @@ use quorate_types::GroupId;
 use tokio::time::{Instant, timeout_at};
 
 use super::channels::{GrpcClient, create_request, wait_for_response};
-use super::{Forwarder, report_unavailable_group};
+use super::{Forwarder, parse_group, report_unavailable_group};
 use crate::cursor::OutcomeCursor;
 use crate::outcomes::{OutcomeReader, PAGE_INTERVAL, resolve_page_length};
 use crate::service::Service;
@@ -54,16 +54,12 @@ impl MergedReader {
         request: &StreamOutcomesRequest,
         is_one_page: bool,
     ) -> Result<Option<Self>, ApiError> {
+        let group = request.group.as_ref().map(|name| parse_group(service, name)).transpose()?;
         let forwarder = service.settings.forwarder.as_ref();
-        let mut groups = forwarder.map_or(vec![GroupId::FIRST], |forwarder| forwarder.list_groups());
-        if let Some(name) = &request.group {
-            let report_name =
-                || ApiError::from_field("group", format_args!("{name:?}"), format_args!("one of {groups:?}"));
-            groups = vec![name.parse().ok().filter(|group| groups.contains(group)).ok_or_else(report_name)?];
-        }
-        let Some(forwarder) = forwarder.filter(|forwarder| groups != [forwarder.get_own_group()]) else {
+        let Some(forwarder) = forwarder.filter(|forwarder| group != Some(forwarder.get_own_group())) else {
             return Ok(None);
         };
+        let groups = group.map_or_else(|| forwarder.list_groups(), |group| vec![group]);
         let (max_length, has_one_group) = (resolve_page_length(request.limit)?, request.group.is_some());
         let cursor = request.cursor.as_deref().unwrap_or("earliest");
         let cursors = if has_one_group { vec![cursor] } else { split_cursor(cursor, &groups)? };

@@ -28,6 +28,7 @@ use tonic::transport::Channel;
 pub(crate) use self::merged_outcomes::MergedReader;
 use self::session::ForwardedCall;
 pub(crate) use self::session::{ForwardingSession, clear_voters};
+use crate::service::Service;
 
 type RelayInbox = UnboundedSender<Vec<ForwardedCall>>;
 
@@ -88,6 +89,13 @@ impl Forwarder {
         let config = self.config.load();
         (!config.ownership.owns_key(key)).then(|| config.document.partition_map.find_owner(key))
     }
+}
+
+/// Reads the field `group` of a request.
+pub(crate) fn parse_group(service: &Service, name: &str) -> Result<GroupId, ApiError> {
+    let groups = service.settings.forwarder.as_ref().map_or(vec![GroupId::FIRST], |forwarder| forwarder.list_groups());
+    let report_name = || ApiError::from_field("group", format_args!("{name:?}"), format_args!("one of {groups:?}"));
+    name.parse().ok().filter(|group| groups.contains(group)).ok_or_else(report_name)
 }
 
 /// Returns the error for a call that no executor of `group` has taken. An SDK would take the codes `recovering` and

@@ -21,6 +21,8 @@ interface LatencyBucket {
 
 interface ExecutorStatus {
   name: string;
+  group: string;
+  group_count: number;
   region: string;
   version: string;
   state: string;

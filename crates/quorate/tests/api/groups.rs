@@ -92,6 +92,10 @@ async fn commands_cover_every_group_and_report_a_dead_one() {
         assert_eq!(cluster.post_intent(executor, &intent, 30_000).await.0, 403);
     }
 
+    assert_eq!(cluster.get(0, "/v1/status?group=g0").await.1["name"], "us-east-1");
+    wait_until(async || cluster.get(0, "/v1/status?group=g1").await.1["group"] == "g1").await;
+    assert_eq!(cluster.get(0, "/v1/status?group=g2").await.0, 400);
+
     assert_command(&cluster, &["stop"], 0, "g1-us-east-1");
     for intent_id in [&live_id, &dead_id] {
         assert_command(&cluster, &["submit", intent_id, "--example", "liquidation"], 1, "error: stopped");

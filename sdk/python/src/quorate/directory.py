@@ -98,6 +98,19 @@ class Directory:
         groups = {target.endpoint.name: name for name, targets in self.list_groups().items() for target in targets}
         return list(dict.fromkeys(groups[seed.name] for seed in self._seeds if seed.name in groups))
 
+    def list_call_targets(self) -> list[Target]:
+        """Returns the executors for a client's streams: those of its first seed's group.
+
+        Seeds in several groups take the first indexes, so that a dead group leaves executors that forward.
+        """
+        groups, names = self.list_groups(), self.list_seed_groups()
+        first_group = groups[next(iter(names or groups))]
+        if len(names) <= 1:
+            return first_group
+        members = {target.endpoint.name: target for name in names for target in groups[name]}
+        seeds = [members[seed.name] for seed in self._seeds if seed.name in members]
+        return list(dict.fromkeys(seeds + first_group))[: max(len(seeds), len(first_group))]
+
     def _find_target(self, member: Target) -> Target:
         """A seed at which the present machine has replied takes precedence. It may be a proxy or a NAT's address."""
         for seed in self._seeds:

@@ -37,14 +37,13 @@ def create_closed_error() -> RejectedError:
 
 
 class Driver:
-    """It has streams to one group, whose executors forward the calls that other groups own."""
+    """It has streams to one set of executors, which forward the calls that other groups own."""
 
     def __init__(self, options: ClientOptions, discovery: Discovery) -> None:
         self.loop = asyncio.get_running_loop()
         self._options, self._discovery, discovery.on_reply = options, discovery, self._update_targets
-        self._group = next(iter(discovery.directory.list_seed_groups()), None)
         # By endpoint index.
-        self.targets = self._list_targets()
+        self.targets = discovery.directory.list_call_targets()
         regions = [target.endpoint.region for target in self.targets]
         self._connections: dict[int, tuple[Transport, Channel]] = {}
         # By endpoint index: the task of the present connection attempt or stream.
@@ -133,14 +132,11 @@ class Driver:
             for name, group in self._discovery.directory.list_groups().items()
         }
 
-    def _list_targets(self) -> list[Target]:
-        groups = self._discovery.directory.list_groups()
-        self._group = self._group if self._group in groups else next(iter(groups))
-        return groups[self._group]
-
     def _update_targets(self) -> None:
         """A group that succeeds the client's own may have another size. Surplus endpoints then repeat its executors."""
-        for index, target in zip(range(len(self.targets)), itertools.cycle(self._list_targets())):
+        for index, target in zip(
+            range(len(self.targets)), itertools.cycle(self._discovery.directory.list_call_targets())
+        ):
             if target != self.targets[index]:
                 self.targets[index] = target
                 if index in self._attempts:

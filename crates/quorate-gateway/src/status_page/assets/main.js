@@ -2,7 +2,7 @@
 
 import { createElement, getElement, getInput, renderChildren } from "./dom.js";
 import { createExplanationNodes } from "./explanation.js";
-import { renderOverview, renderVerdict } from "./overview.js";
+import { listGroups, renderGroups, renderOverview, renderVerdict } from "./overview.js";
 
 const POLL_INTERVAL_MS = 500;
 /** Each rejection for the token's rate doubles the interval, up to this. */
@@ -15,10 +15,13 @@ const REQUEST_TIMEOUT_MS = 5000;
 const MAX_STATUS_DELAY_MS = 1000;
 /** A look-up is repeated at this interval while its intent has no outcome. */
 const LOOK_UP_INTERVAL_MS = 1000;
+/** The status of each other group is read at this interval. */
+const GROUP_INTERVAL_MS = 3000;
 
 /**
  * @typedef {{ status: ExecutorStatus, history: HistorySample[], receivedMs: number }} Snapshot
- * @typedef {{ token: string, snapshot?: Snapshot, hasFailed: boolean, isRateLimited?: boolean, intervalMs: number, lookUpCount: number }} Session
+ * @typedef {{ token: string, snapshot?: Snapshot, hasFailed: boolean, isRateLimited?: boolean, intervalMs: number, lookUpCount: number,
+ *   groupStatuses: Map<string, ExecutorStatus | string> }} Session
  */
 
 /**
@@ -86,6 +89,7 @@ function renderSession() {
   const windowMs = windowInput.valueAsNumber > 0 ? windowInput.valueAsNumber : +windowInput.defaultValue;
   showView(true);
   renderOverview(status, history, windowMs, isStale ? ageMs : undefined);
+  renderGroups(status, currentSession.groupStatuses);
   if (isStale && currentSession.isRateLimited) {
     renderVerdict("Rate limited", "warning");
     renderChildren("scope", `The status of ${status.name} is out of date, because the token's rate is used up.`);
@@ -100,6 +104,7 @@ async function pollStatus(session) {
     if (session.intervalMs > 2 * RATE_LIMITED_DELAY_MS) await new Promise((resolve) => setTimeout(resolve, RATE_LIMITED_DELAY_MS));
     const status = await fetchJson(session, "v1/status");
     if (session !== currentSession) return;
+    if (!session.snapshot) for (const group of listGroups(status)) if (group !== status.group) pollGroup(session, group);
     Object.assign(session, { snapshot: { status, history, receivedMs: performance.now() }, hasFailed: false });
     session.isRateLimited = false;
     renderChildren("error");
@@ -115,6 +120,16 @@ async function pollStatus(session) {
   renderSession();
   const hasWaited = session.intervalMs > 2 * RATE_LIMITED_DELAY_MS;
   setTimeout(pollStatus, session.intervalMs - (hasWaited ? RATE_LIMITED_DELAY_MS : 0), session);
+}
+
+/**
+ * @param {Session} session
+ * @param {string} group
+ */
+async function pollGroup(session, group) {
+  if (session !== currentSession) return;
+  session.groupStatuses.set(group, await fetchJson(session, `v1/status?group=${group}`).catch(describeError));
+  setTimeout(pollGroup, GROUP_INTERVAL_MS, session, group);
 }
 
 /**
@@ -154,7 +169,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
   const token = getInput("token").value.trim();
   getInput("token").value = "";
   if (!/^[!-~]+$/.test(token)) return endSession("A token consists of printable ASCII characters without spaces.");
-  currentSession = { token, hasFailed: false, intervalMs: POLL_INTERVAL_MS, lookUpCount: 0 };
+  currentSession = { token, hasFailed: false, intervalMs: POLL_INTERVAL_MS, lookUpCount: 0, groupStatuses: new Map() };
   renderChildren("error");
   renderVerdict("Signing in…", "muted");
   pollStatus(currentSession);

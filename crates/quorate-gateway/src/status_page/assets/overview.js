@@ -56,6 +56,28 @@ function describeProspect({ verdict, problems, peers, quorum_size, quorum_margin
   return quorum_margin >= 0 ? "would not land. The other executors have a quorum without it." : "would not land.";
 }
 
+/**
+ * @param {ExecutorStatus} ownStatus
+ * @param {Map<string, ExecutorStatus | string>} otherStatuses by group: a status, or why there is none
+ */
+export function renderGroups(ownStatus, otherStatuses) {
+  const rows = listGroups(ownStatus).map((group) => {
+    const status = group === ownStatus.group ? ownStatus : otherStatuses.get(group);
+    if (status === undefined) return [group, "…", "–", "–", ""];
+    if (typeof status === "string") return [group, createElement("span", "error", "No answer"), "–", "–", status];
+    const [text, className] = describeVerdict(status);
+    const codes = status.problems.map(({ code }) => code).join(", ");
+    return [group, createElement("span", className, text), status.name, String(status.quorum_margin), codes];
+  });
+  getElement("groups").hidden = rows.length <= 1;
+  renderChildren("groups", createTable(["Group", "Verdict", "As seen by", "Margin", "Problems"], rows));
+}
+
+/** @param {ExecutorStatus} status */
+export function listGroups({ group_count }) {
+  return Array.from({ length: group_count }, (_, number) => `g${number}`);
+}
+
 /** @param {ExecutorStatus} status */
 function renderProblems({ verdict, problems, last_alarm, recovery_wait, configuration }) {
   const items = problems.map(({ code, description, executors }) => {
@@ -75,10 +97,11 @@ function renderFigures(status, interval, windowMs) {
   const p99Ms = interval?.p99Ms;
   const largestBoundMs = status.answer_latency.at(-2)?.upper_bound_ms;
   const p99Text = p99Ms === Infinity ? `> ${formatCount(largestBoundMs)} ms` : `≤ ${formatCount(p99Ms)} ms`;
+  const unit = status.group_count > 1 ? status.group : "Cluster";
   const figures = [
-    ["Cluster: submitted/s", formatCount(interval?.submittedPerS), ""],
-    ["Cluster: failed on the ledger/s", formatCount(interval?.failedPerS), interval?.failedPerS ? "error" : ""],
-    ["Cluster: refused/s", formatCount(interval?.refusedPerS), interval?.refusedPerS ? "warning" : ""],
+    [`${unit}: submitted/s`, formatCount(interval?.submittedPerS), ""],
+    [`${unit}: failed on the ledger/s`, formatCount(interval?.failedPerS), interval?.failedPerS ? "error" : ""],
+    [`${unit}: refused/s`, formatCount(interval?.refusedPerS), interval?.refusedPerS ? "warning" : ""],
     ["Answer p99 here", p99Ms === undefined ? "–" : p99Text, (p99Ms ?? 0) > windowMs ? "warning" : ""],
     ["Quorum margin", String(status.quorum_margin), status.quorum_margin > 0 ? "" : "error"],
     [`Members in epoch ${formatCount(status.epoch)}`, `${status.members.length} of ${status.peers.length + 1}`, ""],
@@ -209,7 +232,7 @@ function renderLedger({ ledger, ledger_send_count, failed_count }) {
 }
 
 /** @param {ExecutorStatus} status */
-function renderLimits({ caps, configuration }) {
+function renderLimits({ caps, configuration, group_count }) {
   const capRows = caps.map(({ name, maximum, spent, reserved }) => [
     name,
     createElement("span", spent + reserved >= 0.9 * maximum ? "warning" : "", formatCount(spent)),
@@ -220,7 +243,7 @@ function renderLimits({ caps, configuration }) {
   const limitRows = Object.entries(configuration.transaction_limits).map(([name, maximum]) => [name, formatCount(maximum)]);
   renderChildren(
     "limits",
-    createTable(["Cap", "Spent", "Reserved", "Maximum"], capRows, "No cap per period is configured."),
+    createTable(["Cap", "Spent", "Reserved", group_count > 1 ? "This group's share" : "Maximum"], capRows, "No cap per period is configured."),
     ...periodEnds.map((text) => createElement("p", "muted", `The period ends at ${text}.`)),
     createTable(["Limit per transaction", "Maximum"], limitRows),
   );
@@ -252,7 +275,9 @@ export function renderOverview(status, history, windowMs, staleAgeMs) {
   getElement("identity").dataset.name = status.name;
   getElement("live").classList.toggle("stale", isStale);
   renderChildren("identity", `${status.name} · version ${status.version}`);
-  renderChildren("scope", `A new intent that is sent to ${status.name} ${describeProspect(status, isStale)}`);
+  const subject = status.group_count > 1 ? `A new intent of group ${status.group}` : "A new intent";
+  for (const element of document.querySelectorAll(".unit")) element.textContent = status.group_count > 1 ? "group" : "cluster";
+  renderChildren("scope", `${subject} that is sent to ${status.name} ${describeProspect(status, isStale)}`);
   if (isStale) renderVerdict("No answer", "error");
   else renderVerdict(...describeVerdict(status));
   renderProblems(status);
