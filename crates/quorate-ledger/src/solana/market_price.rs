@@ -24,6 +24,9 @@ const MAX_POLL_AGE: Duration = Duration::from_secs(5);
 const MAX_PRICE_AGE: Duration = Duration::from_secs(60);
 /// Nodes see slightly different fees. After rounding, two ingresses usually pin the same price and so do not collide.
 const SIGNIFICANT_BIT_COUNT: u32 = 3;
+/// The rounding of a priority fee of this many lamports raises its price by less than one part in as many.
+/// Without this tolerance, groups would take each other's prices for higher ones, and outbid each other without end.
+const TOLERANCE_DIVISOR: u64 = 128;
 /// A list of own prices has those of the last reply, and then the newest.
 const MAX_LISTED_PRICE_COUNT: usize = 1024;
 
@@ -145,11 +148,24 @@ fn remove_own_prices(prices: impl Iterator<Item = u64>, own_prices: &HashMap<u64
     if others.is_empty() { Vec::from_iter(own.into_iter().min().map(|price| price / 4 * 3)) } else { others }
 }
 
-/// Returns the nearest-rank `percentile` of `prices`, rounded up.
+/// Returns the nearest-rank `percentile` of `prices`, less the tolerance and rounded up.
 fn compute_price(mut prices: Vec<u64>, percentile: u8) -> u64 {
     prices.sort_unstable();
     let rank = (prices.len() * usize::from(percentile)).div_ceil(100);
-    let price = rank.checked_sub(1).map_or(0, |index| prices[index]);
+    let price = rank.checked_sub(1).map_or(0, |index| prices[index] - prices[index] / TOLERANCE_DIVISOR);
     let step = 1 << (u64::BITS - price.leading_zeros()).saturating_sub(SIGNIFICANT_BIT_COUNT);
     price.checked_next_multiple_of(step).unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn price_that_another_group_has_paid_is_not_outbid() {
+        for price in [8_192, 10_240, 1 << 40] {
+            assert_eq!([price, price + 5].map(|paid_price| compute_price(vec![paid_price], 75)), [price; 2]);
+        }
+        assert_eq!(compute_price(vec![8_300], 75), 10_240);
+    }
 }

@@ -1,0 +1,53 @@
+# Static groups
+
+**Problem.** Every executor handles and stores every intent, so more machines add nothing. Intents are independent, so the key space can be divided.
+The difficulty is everything that looks at the whole cluster: bots that know one URL, the signing keys, the caps, the streams and the commands.
+
+**Chosen.** A group is an unchanged cluster that owns some of 4,096 partitions. The core has three new rules: it rejects another group's key, stores only its own
+landings, and has its share of each cap. A cluster of one group has no forwarder, and its calls compute no partition.
+
+## Forwarding
+
+| option | cost |
+| --- | --- |
+| A redirect | Every existing bot and plain HTTP client breaks, and all three SDKs need the routing. |
+| Peer links between groups | Heartbeats, sessions and keys grow with the number of groups, and the owner must trust another group's check of the token. |
+| The API, with a machine's credential and the token's name | One stream per group, but a machine could act as any token, and rates and quotas would need a second path. |
+| **The API, with the caller's own token** | One stream per token and group, opened on demand and closed after a minute. The forwarder keeps the secret in memory. |
+
+So the owner validates, limits and answers each call as if the bot had called it, and the forwarder decides nothing. It stamps a missing trigger time, because a
+resend to a second executor must not restart the window.
+
+The design says that the owner's silence means `pending`. That holds for every copy that may have arrived. A call that has reached no executor gets 503 `no_quorum`
+instead: it had no effect, and calls that wait for a dead group would fill an SDK's `max_in_flight_count` and so stop the live groups' keys too.
+
+## What the shared keys touch
+
+| concern | decision |
+| --- | --- |
+| Thefts | The owner audits a transaction with an intent address, and every group one without. Giving the latter to one group would lose them while it is down. |
+| Epoch records | A record's address has its group's number. To the other groups it is a transaction of the record payer, which they do not audit. |
+| Caps | A share by partitions, rounded down, needs no message. Borrowing would need a protocol between groups. |
+| Token rates | They stay per executor. A share would throttle a bot whose few ids happen to have one owner. |
+| Default pins on Solana | Heartbeats carry landings only within a group, and a wait for all groups would let a dead one stop the others. The SDKs and the forwarder therefore raise the pin to the landings that they have seen. |
+| A used fee payer | The first start's check counts only intents below the cluster's `first_block_height`, so a group that starts late does not take the others' landings for an earlier cluster's. |
+| The market price | Groups do not exchange their own prices. A price that a group adopts becomes its own, so it does not sustain itself. |
+| A data directory or a link of another group | The group's number is part of the key that they check. |
+
+## The simulator
+
+Groups send each other nothing, so one world with 500 executors would only be slow. The simulator runs each group alone, and again with all the others' landings and records
+in its blocks, and requires equal traces. That is stronger than the absence of a violation: any effect of one group on another fails it.
+
+## Wrong guesses
+
+- A merged outcome stream seemed a harmless default. The SDKs already read one executor of each group, and so got every row once per group, until they named the group.
+- The Rust SDK took the newest pin of all groups, and its router then replaced that with its own group's at the first send.
+- Python and TypeScript clients had streams to one group, which forwards. So that group's death cost them every key.
+- Groups seemed to share a market price safely. But a node reports the price that follows from the fee in whole lamports, which is slightly higher, and another group rounded that up by a whole step.
+- The executor verified the operator's copy of the cluster document every second, a cost that grows with the number of groups.
+
+## Not built
+
+The handover (adding, removing and resizing groups). The map has an ownership number per partition, and the feed's subscription a set of partitions, so it needs no new format for them.
+`apply` and the executors reject a document that changes the map.
