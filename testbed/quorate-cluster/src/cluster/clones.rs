@@ -38,7 +38,9 @@ impl Supervisor {
         let original_path = self.directory.get_executor_config_path(&executor.config.name);
         let mut config = ExecutorConfig::load(&original_path)?;
         (config.listen, config.data_dir) = (addresses.listen, self.directory.get_root().join("clones").join(&name));
-        let members = config.executors.iter().zip(&addresses.catch_up_routes);
+        // A route applies to the document's address, which `config.executors` has replaced by its first route already.
+        let group = config.document.find_group(&config.name).expect("a valid configuration is in its document");
+        let members = group.executors.iter().zip(&addresses.catch_up_routes);
         let routes =
             Vec::from_iter(members.map(|(member, &via)| Route { address: member.catch_up_address.clone(), via }));
         // The first route of an address applies.
