@@ -160,6 +160,7 @@ impl ClusterDirectory {
         let ledgers = cluster.get_configs().iter().enumerate().map(select_ledger).collect::<Result<Vec<_>>>()?;
         cluster.set_local_addresses(&network.executors, |index, file| {
             (file.ledger, file.data_dir) = (ledgers[index].clone(), self.layout.get_data_directory(&file.name));
+            file.routes.extend(network.list_forwarding_routes(index));
             super::replacement::add_second_routes(&mut file.routes);
         })?;
         Ok(cluster.get_configs().to_vec())

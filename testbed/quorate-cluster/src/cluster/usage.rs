@@ -71,7 +71,7 @@ impl LocalCluster {
     /// Returns the intents that the executor has signed and voted on since its start, or `None` if it does not answer.
     pub fn get_vote_count(&self, index: usize) -> Option<u64> {
         let metrics = get_page(self.api_addresses.get_address(index), "/metrics").ok()?;
-        metrics.lines().find_map(|line| line.strip_prefix("quorate_votes_total "))?.parse().ok()
+        metrics.lines().find_map(|line| line.strip_prefix("quorate_votes_total"))?.rsplit(' ').next()?.parse().ok()
     }
 
     /// It fails on a Solana validator.

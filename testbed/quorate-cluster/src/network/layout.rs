@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use anyhow::Result;
-use quorate_config::{ExecutorAddresses, ExecutorPlan, LedgerAddresses};
+use quorate_config::{ExecutorAddresses, ExecutorPlan, LedgerAddresses, Route};
 use quorate_types::ExecutorIndex;
 
 use super::conditions::reaches_clone;
@@ -14,7 +14,7 @@ use crate::active_fault::ActiveFault;
 use crate::emulator::{
     LedgerLink, PathIndex, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator, StreamLink, TrafficClass,
 };
-use crate::groups::Groups;
+use crate::groups::{ExecutorNumber, Groups};
 use crate::node_proxy::NodeAddresses;
 
 /// The addresses in which a clone differs from its original. It shares the links to the ledger and the peer links.
@@ -108,6 +108,15 @@ impl NetworkLayout {
             (0..executor_count).try_for_each(|executor| self.add_client_link(group_index, region_index, executor))?;
         }
         Ok(())
+    }
+
+    /// Returns the routes on which an executor reaches the API of other groups: those of its region's clients.
+    pub fn list_forwarding_routes(&self, number: ExecutorNumber) -> impl Iterator<Item = Route> {
+        let (group_index, index) = self.groups.split_number(number);
+        let region_index = self.groups.get_topologies()[group_index].get_region_index(index);
+        let targets = self.executors.iter().zip(&self.client_addresses[region_index]).enumerate();
+        let targets = targets.filter(move |(target, _)| self.groups.split_number(*target).0 != group_index);
+        targets.map(|(_, (plan, &via))| Route { address: plan.listen.api.into(), via })
     }
 
     /// Returns the address that receives the traffic of `role`, if that is not the planned one. `faults` are the group's.
