@@ -195,7 +195,7 @@ fn fees_of_bots_with_their_own_tokens_stay_within_a_cap_that_refuses_intents() {
 }
 
 #[test]
-fn histories_of_three_generators_merge_into_one_report() {
+fn histories_of_four_generators_merge_into_one_report() {
     let fixture = Fixture::new("");
     let mut options = ClusterOptions::new(fixture.get_path("cluster"), Topology::find_built_in("global").unwrap());
     (options.program, options.account_count) = (Some(PROGRAM.into()), 1000);
@@ -204,15 +204,21 @@ fn histories_of_three_generators_merge_into_one_report() {
     let description = cluster.get_description();
     // A generator fails unless it has connected by then.
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 15;
-    let generators =
-        [("us-east", "grpc"), ("eu-central", "http"), ("ap-northeast", "http2")].map(|(region, protocol)| {
-            let mut command = fixture.create_command(&format!(
-                "load --workload workload.toml --rate 300 --duration-s 2 --start-at {start_at} --protocol {protocol} \
-             --ledger-address {} --region {region} --history {region}.history",
-                description.ledger.submission_address
-            ));
-            command.arg("--client-config").arg(&description.regional_client_configs[region]).spawn().unwrap()
-        });
+    let generators = [
+        ("us-east", "grpc", "1/2"),
+        ("us-east", "grpc", "2/2"),
+        ("eu-central", "http", "1/1"),
+        ("ap-northeast", "http2", "1/1"),
+    ]
+    .map(|(region, protocol, part)| {
+        let mut command = fixture.create_command(&format!(
+            "load --workload workload.toml --rate 300 --duration-s 2 --start-at {start_at} --protocol {protocol} \
+             --ledger-address {} --region {region} --part {part} --history {region}-{}.history",
+            description.ledger.submission_address,
+            &part[..1]
+        ));
+        command.arg("--client-config").arg(&description.regional_client_configs[region]).spawn().unwrap()
+    });
     for generator in generators {
         assert_success(generator.wait_with_output().unwrap());
     }
@@ -227,20 +233,20 @@ fn histories_of_three_generators_merge_into_one_report() {
             .output()
             .unwrap()
     };
-    assert_success(run_check("us-east.history eu-central.history ap-northeast.history"));
+    assert_success(run_check("us-east-1.history us-east-2.history eu-central-1.history ap-northeast-1.history"));
     let report = fixture.read_report();
     assert_consistent_report(&report, 600.0);
-    for clock in ["us-east", "eu-central", "ap-northeast"].map(|region| &report["clocks"][region]) {
+    for clock in ["us-east 1/2", "us-east 2/2", "eu-central", "ap-northeast"].map(|region| &report["clocks"][region]) {
         assert!(
             clock["offset_ms"].as_f64().unwrap().abs() <= clock["max_uncertainty_ms"].as_f64().unwrap(),
             "clock={clock}"
         );
     }
 
-    assert_eq!(run_check("us-east.history eu-central.history").status.code(), Some(1));
+    assert_eq!(run_check("us-east-1.history eu-central-1.history ap-northeast-1.history").status.code(), Some(1));
     assert!(fixture.read_report()["violation_counts"]["unrequested_submission"].is_u64());
 
-    let attempts = fixture.read_history(Path::new("eu-central.history"));
+    let attempts = fixture.read_history(Path::new("eu-central-1.history"));
     assert!(attempts.iter().any(|attempt| attempt["purpose"] == "trigger" && attempt["status"] == "submitted"));
 }
 

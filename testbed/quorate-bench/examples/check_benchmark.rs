@@ -105,7 +105,14 @@ fn main() -> anyhow::Result<()> {
         get_testbed_limits(),
         StrategyRegistry::new(),
     )?;
-    let header = Header { run_id: 1, origin_us: ORIGIN_US, market_seed: 1, workload, region_name: None };
+    let header = Header {
+        run_id: 1,
+        origin_us: ORIGIN_US,
+        market_seed: 1,
+        workload,
+        region_name: None,
+        part: Default::default(),
+    };
     let history_paths = [directory.path().join("load.history")];
     let digests = write_history(&history_paths[0], &header, &market, &builder)?;
 

@@ -13,7 +13,7 @@ use quorate_config::{ClientConfig, ExecutorConfig, Settings};
 use crate::checker::{CheckOptions, Summary, Timeline, check_ledger};
 use crate::load::clock::{Clock, convert_seconds_to_us};
 use crate::load::generator::{DrainPlan, Generator, GeneratorSettings, Protocol, RereadWindow, Run};
-use crate::load::history::{Header, HistoryReader, Record};
+use crate::load::history::{GeneratorPart, Header, HistoryReader, Record};
 use crate::load::ledger_probe::LedgerProbe;
 use crate::load::schedule::SlotGrid;
 use crate::load::workload::{Workload, WorkloadOverrides};
@@ -33,6 +33,9 @@ pub struct LoadArguments {
     /// The region whose share to fire [default: the client configuration's]
     #[arg(long)]
     region: Option<String>,
+    /// Fires only this part of the region's share. Other machines fire the others.
+    #[arg(long, value_name = "NUMBER/COUNT", default_value_t)]
+    part: GeneratorPart,
     /// The Unix time at which the warm-up starts. It must be the same for all regions, and names the run.
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u32,
@@ -101,7 +104,8 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
         answer_timeout: Duration::MAX,
     };
     let (run_id, market_seed) = (arguments.start_at.into(), arguments.market_seed);
-    let header = Header { run_id, origin_us, market_seed, workload, region_name: Some(region_name) };
+    let header =
+        Header { run_id, origin_us, market_seed, workload, region_name: Some(region_name), part: arguments.part };
     let run = generator.start_run(header, &arguments.history)?;
     let (is_cancelled, is_finished) = (register_cancellation()?, AtomicBool::new(false));
     std::thread::scope(|scope| {

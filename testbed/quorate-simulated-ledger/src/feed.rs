@@ -22,10 +22,10 @@ use crate::pipeline::publisher::{Publication, Selection, encode_block, encode_up
 const MAX_SUBSCRIBER_COUNT: usize = 2048;
 /// The updates of this many slots have under half the bytes of a snapshot.
 const MAX_RESUMED_SLOT_COUNT: Slot = 200;
-const MAX_REQUEST_BYTES: usize = 1024;
+pub const MAX_REQUEST_BYTES: usize = 1024;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A new block goes out in up to this many parts. At once, its megabytes would delay the receipts and pongs behind it,
 /// and executors would repeat their copies.
 const BLOCK_PART_COUNT: usize = 32;

@@ -3,6 +3,7 @@
 mod admission;
 mod chain;
 mod feed;
+mod feed_relay;
 mod ledger;
 pub mod market;
 mod pipeline;
@@ -14,6 +15,7 @@ pub mod settings;
 pub mod store;
 
 pub use chain::ChainOptions;
+pub use feed_relay::FeedRelay;
 pub use ledger::Ledger;
 pub use pipeline::committer::VerdictCounts;
 pub use relay::{ArrivalTime, RelayBatch};

@@ -18,13 +18,19 @@ pub struct Arguments {
     /// The number of signature verification threads [default: half of the cores; at most 12]
     #[arg(long)]
     verifier_count: Option<NonZeroU8>,
+    /// With `false`, any signature is accepted, and only `quorate check` finds a wrong one.
+    #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
+    verify_signatures: bool,
 }
 
 /// It keeps no state, so any signal may end it.
 pub fn run(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let verifier_count =
         arguments.verifier_count.map_or_else(settings::get_default_verifier_count, |count| count.get().into());
-    RemoteReceiver::bind(arguments.submission_address, arguments.ledger_address)?
-        .run(verifier_count, &AtomicBool::new(false))?;
+    RemoteReceiver::bind(arguments.submission_address, arguments.ledger_address)?.run(
+        verifier_count,
+        arguments.verify_signatures,
+        &AtomicBool::new(false),
+    )?;
     Ok(ExitCode::SUCCESS)
 }

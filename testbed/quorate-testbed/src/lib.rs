@@ -10,6 +10,7 @@ mod heal;
 mod launch;
 mod ledger;
 mod ledger_receiver;
+mod ledger_relay;
 mod random_workload;
 
 use std::process::ExitCode;
@@ -38,6 +39,8 @@ pub enum Command {
     Ledger(ledger::Arguments),
     /// Runs a submission port of the simulated ledger on another machine.
     LedgerReceiver(ledger_receiver::Arguments),
+    /// Runs a feed port of the simulated ledger on another machine.
+    LedgerRelay(ledger_relay::Arguments),
     #[command(hide = true)]
     Emulator,
     #[command(hide = true)]
@@ -67,6 +70,7 @@ impl Command {
             Self::Launch(arguments) => launch::run(arguments),
             Self::Ledger(arguments) => ledger::run(arguments),
             Self::LedgerReceiver(arguments) => ledger_receiver::run(&arguments),
+            Self::LedgerRelay(arguments) => ledger_relay::run(&arguments),
         }
     }
 }

@@ -43,17 +43,20 @@ pub struct CheckOptions<'a> {
     pub clock_tolerance_ms: f64,
 }
 
-/// Returns the header that all histories share, apart from the region.
+/// Returns the header that all histories share, apart from the region and its part.
 pub(crate) fn read_common_header(history_paths: &[PathBuf]) -> anyhow::Result<Header> {
     let mut headers = Vec::<Header>::new();
     for path in history_paths {
         let header = HistoryReader::open(path)?.header;
         for (other, other_path) in headers.iter().zip(history_paths) {
             let (path, other_path) = (path.display(), other_path.display());
-            let is_same_run = Header { region_name: other.region_name.clone(), ..header.clone() } == *other;
+            let is_same_run =
+                Header { region_name: other.region_name.clone(), part: other.part, ..header.clone() } == *other;
             ensure!(is_same_run, "{path} and {other_path} differ in run id, start time or workload");
             let are_disjoint =
-                header.region_name.as_ref().zip(other.region_name.as_ref()).is_some_and(|(own, other)| own != other);
+                header.region_name.as_ref().zip(other.region_name.as_ref()).is_some_and(|(own, other_name)| {
+                    own != other_name || (header.part.count == other.part.count && header.part != other.part)
+                });
             ensure!(are_disjoint, "{path} and {other_path} cover the same region");
         }
         headers.push(header);
@@ -63,7 +66,8 @@ pub(crate) fn read_common_header(history_paths: &[PathBuf]) -> anyhow::Result<He
 
 /// What remains of a history after its attempts are partitioned.
 struct HistorySummary {
-    region_name: Option<String>,
+    /// The region, and the part if it has several.
+    generator_name: Option<String>,
     offsets: OffsetModel,
     is_complete: bool,
 }
@@ -95,7 +99,9 @@ fn partition_history(path: &Path, partitions: &Partitions<Observation>) -> anyho
     let parts = HistoryReader::open_parts(path, READER_COUNT)?.into_par_iter();
     // The last part has the last record.
     let is_complete = parts.map(partition_part).collect::<anyhow::Result<Vec<_>>>()?.last() == Some(&true);
-    Ok(HistorySummary { region_name: header.region_name, offsets, is_complete })
+    let generator_name =
+        header.region_name.map(|name| if header.part.count > 1 { format!("{name} {}", header.part) } else { name });
+    Ok(HistorySummary { generator_name, offsets, is_complete })
 }
 
 /// Checks intents that are sorted by the slot which their bytes probably pin. Those of one slot share its state.
@@ -227,7 +233,7 @@ pub fn check_arrivals(
 
     let (findings, figures) = totals.into_inner();
     let clocks =
-        histories.into_iter().filter_map(|history| history.region_name.zip(history.offsets.summarize())).collect();
+        histories.into_iter().filter_map(|history| history.generator_name.zip(history.offsets.summarize())).collect();
     Ok(CheckReport {
         clocks,
         incomplete_history_count,

@@ -159,7 +159,14 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let earliest_origin_us = clock.get_time_us() + START_DELAY_US + convert_seconds_to_us(workload.warmup_s);
     let origin_us = align_to_slot(&cluster, grid.slot_us, earliest_origin_us)?;
     let (run_id, market_seed) = (workload.seed, workload.seed);
-    let header = Header { run_id, origin_us, market_seed, workload: workload.clone(), region_name: None };
+    let header = Header {
+        run_id,
+        origin_us,
+        market_seed,
+        workload: workload.clone(),
+        region_name: None,
+        part: Default::default(),
+    };
     let run = generator.start_run(header, &history_path)?;
     let session = Session {
         workload,

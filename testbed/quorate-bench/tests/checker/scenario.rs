@@ -74,7 +74,14 @@ impl Scenario {
         let workload = Workload::parse(text, Path::new(".")).unwrap();
         let fee_payers = vec![FeePayer::from_seed([1; 32])];
         Self {
-            header: Header { run_id: 1, origin_us: to_unix_us(0.0), market_seed: 5, workload, region_name: None },
+            header: Header {
+                run_id: 1,
+                origin_us: to_unix_us(0.0),
+                market_seed: 5,
+                workload,
+                region_name: None,
+                part: Default::default(),
+            },
             attempts: Vec::new(),
             arrivals: Vec::new(),
             dropped: Vec::new(),

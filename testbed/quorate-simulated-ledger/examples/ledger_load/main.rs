@@ -183,7 +183,7 @@ fn start_receivers(ledger: LedgerAddresses, receiver_count: usize) -> Result<Vec
     let start_receiver = |_| {
         let receiver = RemoteReceiver::bind(SocketAddr::new(ledger.submission.ip(), 0), ledger.submission)?;
         let submission = receiver.get_address()?;
-        std::thread::spawn(move || receiver.run(RECEIVER_VERIFIER_COUNT, &AtomicBool::new(false)));
+        std::thread::spawn(move || receiver.run(RECEIVER_VERIFIER_COUNT, true, &AtomicBool::new(false)));
         Ok(LedgerAddresses { submission, ..ledger })
     };
     if receiver_count == 0 { Ok(vec![ledger]) } else { (0..receiver_count).map(start_receiver).collect() }

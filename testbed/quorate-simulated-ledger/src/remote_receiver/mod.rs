@@ -43,8 +43,9 @@ impl RemoteReceiver {
         Ok(self.socket.get_socket().local_addr()?)
     }
 
-    /// Serves until `is_stopping` is set. `verifier_count` must be positive.
-    pub fn run(&self, verifier_count: usize, is_stopping: &AtomicBool) -> Result<()> {
+    /// Serves until `is_stopping` is set. `verifier_count` must be positive. Unless `verifies_signatures` is set,
+    /// every signature counts as valid.
+    pub fn run(&self, verifier_count: usize, verifies_signatures: bool, is_stopping: &AtomicBool) -> Result<()> {
         let (batch_sender, verifier_queues, results) = BatchSender::create_queues(verifier_count);
         let verified_digests = &VerifiedDigests::default();
         let forward_request = |datagram: Datagram<'_>, request: &_| {
@@ -59,7 +60,7 @@ impl RemoteReceiver {
             scope.spawn(|| {
                 results.into_iter().flat_map(|result| result.recv()).for_each(|batch| self.forward_batch(batch))
             });
-            Receiver::new(&self.socket, batch_sender, &forward_request, &[], true).run(is_stopping)
+            Receiver::new(&self.socket, batch_sender, &forward_request, &[], verifies_signatures).run(is_stopping)
         })
     }
 

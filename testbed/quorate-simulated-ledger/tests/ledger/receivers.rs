@@ -3,11 +3,13 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use quorate_ledger::{
     LedgerAddresses, LedgerReply, RejectionCause, RemoteLedger, Submission, Verdict, get_unix_time_ns,
 };
-use quorate_simulated_ledger::{LedgerRecords, RemoteReceiver};
+use quorate_simulated_ledger::{FeedRelay, LedgerRecords, RemoteReceiver};
+use quorate_types::{GroupId, PartitionMap};
 
 use crate::fixture::*;
 
@@ -17,7 +19,7 @@ fn connect_through_receiver(fixture: &Fixture) -> RemoteLedger {
     let receiver =
         Arc::new(RemoteReceiver::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), addresses.submission).unwrap());
     let submission = receiver.get_address().unwrap();
-    std::thread::spawn(move || receiver.run(2, &AtomicBool::new(false)));
+    std::thread::spawn(move || receiver.run(2, true, &AtomicBool::new(false)));
     RemoteLedger::connect_with_mtu(LedgerAddresses { submission, ..addresses }, SENDER_INDEX, 60_000).unwrap()
 }
 
@@ -60,6 +62,38 @@ fn every_port_gives_the_same_verdicts_and_records() {
             copies.map(|copy| (copy.digest, copy.fee_payer, copy.intent_key, copy.fee_lamports, copy.sender_index)),
         );
         assert_eq!(fields, [fields[2]; 3]);
+    }
+}
+
+#[test]
+fn feed_relay_serves_the_same_blocks_from_one_subscription_per_group() {
+    let fixture = Fixture::start(200);
+    let addresses = fixture.ledger.get_addresses();
+    let relay = Arc::new(FeedRelay::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), addresses.feed).unwrap());
+    let client = RemoteLedger::connect(LedgerAddresses { feed: relay.get_address().unwrap(), ..addresses }, 0).unwrap();
+    let running_relay = relay.clone();
+    std::thread::spawn(move || running_relay.run());
+    assert!(client.subscribe_state(TIMEOUT).unwrap().take(3).all(|message| message.is_ok()));
+
+    let transactions = Vec::from_iter((0..20).map(|index| create_transaction(index, fixture.get_newest_slot())));
+    fixture.submit_transactions(&Vec::from_iter(transactions.iter().map(Vec::as_slice)));
+    let subscribe = |(group_index, from_slot)| {
+        let ownership = PartitionMap::from_group_count(2).get_ownership(GroupId(group_index));
+        [&client, &fixture.client].map(|client| client.subscribe_owned_blocks(from_slot, &ownership, TIMEOUT).unwrap())
+    };
+    let subscriptions = [(0, 0), (0, INITIAL_SLOT), (1, INITIAL_SLOT), (1, INITIAL_SLOT - 20), (0, INITIAL_SLOT)];
+    let (mut streams, last_slot) = (subscriptions.map(subscribe), fixture.get_newest_slot() + 2);
+    for ([relayed, direct], (_, from_slot)) in streams.iter_mut().zip(subscriptions) {
+        let [actual, expected] = [relayed, direct].map(|stream| {
+            Vec::from_iter(stream.by_ref().take((last_slot + 1 - from_slot) as usize).map(Result::unwrap))
+        });
+        assert_eq!(actual, expected);
+        assert!(actual.iter().any(|block| !block.transactions.is_empty()));
+    }
+    let started_at = Instant::now();
+    while relay.count_upstreams() > 2 {
+        assert!(started_at.elapsed() < TIMEOUT, "upstream_count={}", relay.count_upstreams());
+        streams.iter_mut().for_each(|[relayed, _]| _ = relayed.next());
     }
 }
 

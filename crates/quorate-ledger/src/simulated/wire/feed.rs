@@ -156,6 +156,11 @@ pub fn get_frame_length(bytes: &[u8]) -> Option<usize> {
 
 /// Reads and decodes one frame of at most `max_frame_bytes`.
 pub fn read_frame(reader: &mut impl Read, max_frame_bytes: usize) -> io::Result<FeedFrame> {
+    Ok(FeedFrame::decode(&read_frame_bytes(reader, max_frame_bytes)?)?)
+}
+
+/// Reads one whole frame of at most `max_frame_bytes`, length included.
+pub fn read_frame_bytes(reader: &mut impl Read, max_frame_bytes: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; FRAME_HEADER_BYTES];
     reader.read_exact(&mut bytes)?;
     let length = get_frame_length(&bytes).expect("the header is complete");
@@ -164,7 +169,7 @@ pub fn read_frame(reader: &mut impl Read, max_frame_bytes: usize) -> io::Result<
     }
     bytes.reserve_exact(length - FRAME_HEADER_BYTES);
     reader.take((length - FRAME_HEADER_BYTES) as u64).read_to_end(&mut bytes)?;
-    Ok(FeedFrame::decode(&bytes)?)
+    if bytes.len() == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }
 
 /// Decodes a count and that many items, each of at least `min_item_bytes`, which bounds the allocation.

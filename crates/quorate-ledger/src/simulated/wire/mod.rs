@@ -11,7 +11,7 @@ use bytes::Buf;
 pub use datagram::{
     Datagram, MAX_RECEIPT_COUNT, Ping, Receipt, SUBMISSION_BYTES, get_part_bytes, measure_send_stall_us, set_send_time,
 };
-pub use feed::{FRAME_HEADER_BYTES, FeedFrame, MAX_FRAME_BYTES, get_frame_length, read_frame};
+pub use feed::{FRAME_HEADER_BYTES, FeedFrame, MAX_FRAME_BYTES, get_frame_length, read_frame, read_frame_bytes};
 pub use hello::Hello;
 pub use record::{decode_record, encode_record};
 pub use verdict::{RejectionCause, Verdict};

@@ -248,7 +248,7 @@ mod tests {
         let path = directory.path().join("test.history");
         let writer = HistoryWriter::create(
             &path,
-            &Header { run_id: 1, origin_us: 0, market_seed: 1, workload, region_name: None },
+            &Header { run_id: 1, origin_us: 0, market_seed: 1, workload, region_name: None, part: Default::default() },
         )
         .unwrap();
         for number in 0..30_000 {

@@ -77,7 +77,7 @@ impl Pacer {
 
     pub async fn fire_schedule(mut self, grid: SlotGrid, timer: Arc<PreciseTimer>) {
         let workload = &self.header.clone().workload;
-        if self.thread_index == 0 {
+        if self.thread_index == 0 && self.header.part.has_intent(0) {
             for trigger in draw_preloaded_triggers(workload, grid) {
                 self.plan_call(self.create_call(&trigger, Purpose::Preloaded, 0));
             }
@@ -85,9 +85,11 @@ impl Pacer {
         // The streams that do not divide evenly among the threads are drawn by all, so that each gets an equal share.
         let (stream_count, thread_count) = (compute_stream_count(workload, grid.slot_us), self.thread_count);
         let (thread_index, first_shared_index) = (self.thread_index, stream_count - stream_count % thread_count);
+        let part = self.header.part;
         let create_stream = |index: usize| {
             let is_own = move |trigger: &Trigger| {
-                index < first_shared_index || trigger.intent_number as usize % thread_count == thread_index
+                (index < first_shared_index || trigger.intent_number as usize % thread_count == thread_index)
+                    && part.has_intent(trigger.intent_number)
             };
             Schedule::new(workload, grid, index).filter(is_own).peekable()
         };

@@ -26,7 +26,7 @@ const MAGIC: &[u8; 8] = b"QRTHISTO";
 const FORMAT_VERSION: u32 = 1;
 const MAX_ID_BYTES: usize = 38;
 
-/// The description of a run. The generators of one run differ only in `region_name`.
+/// The description of a run. The generators of one run differ only in `region_name` and `part`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
     /// The prefix of every intent id, which separates runs against one cluster.
@@ -38,6 +38,46 @@ pub struct Header {
     pub workload: Workload,
     /// The region whose share this file holds, with clock samples. `None` for all regions on the ledger's machine.
     pub region_name: Option<String>,
+    #[serde(default)]
+    pub part: GeneratorPart,
+}
+
+/// One of several generators that divide a region's triggers, written as in `2/4`. The default has all triggers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GeneratorPart {
+    /// From 1.
+    number: u8,
+    pub count: u8,
+}
+
+impl Default for GeneratorPart {
+    fn default() -> Self {
+        Self { number: 1, count: 1 }
+    }
+}
+
+impl GeneratorPart {
+    /// The low bits of `intent_number` select the generator's thread.
+    pub fn has_intent(self, intent_number: u64) -> bool {
+        self.count == 1 || (intent_number >> 32) % u64::from(self.count) + 1 == u64::from(self.number)
+    }
+}
+
+impl std::str::FromStr for GeneratorPart {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse =
+            |(number, count): (&str, &str)| Some(Self { number: number.parse().ok()?, count: count.parse().ok()? });
+        let part = text.split_once('/').and_then(parse).filter(|part| (1..=part.count).contains(&part.number));
+        part.ok_or("expected NUMBER/COUNT with a number from 1 to the count, and a count of at most 255")
+    }
+}
+
+impl std::fmt::Display for GeneratorPart {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.number, self.count)
+    }
 }
 
 impl Header {

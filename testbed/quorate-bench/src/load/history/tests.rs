@@ -28,7 +28,14 @@ const ATTEMPT: Attempt = Attempt {
 
 fn create_header() -> Header {
     let workload = Workload::parse(include_str!("../../../../../workloads/two-executors-fail.toml"), Path::new("."));
-    Header { run_id: 0xab, origin_us: 5, market_seed: 6, workload: workload.unwrap(), region_name: None }
+    Header {
+        run_id: 0xab,
+        origin_us: 5,
+        market_seed: 6,
+        workload: workload.unwrap(),
+        region_name: None,
+        part: Default::default(),
+    }
 }
 
 fn write_history(records: &[Record]) -> Vec<u8> {
