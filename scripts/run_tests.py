@@ -1,7 +1,7 @@
 """Builds once, and runs the test suites concurrently. QUORATE_TEST_CORES (default: all) limits how many run at once.
 
 Examples:
-  scripts/test                          every suite but solana, whose validator takes 90 CPU-minutes to build
+  scripts/test                          all but solana and streams, whose validator takes 90 CPU-minutes to build
   scripts/test all                      every suite
   scripts/test interop python           two suites
   scripts/test cluster -- failover::    one suite in the foreground, with arguments for its test runner
@@ -44,6 +44,9 @@ BUILD = Job(
 )
 PACKAGES = Job("packages", "scripts/install-dev-dependencies")
 VALIDATOR = Job("validator", "[[ -n ${SOLANA_TEST_VALIDATOR:-} ]] || scripts/install-solana-validator")
+PLUGIN = Job("geyser-plugin", "[[ -n ${SOLANA_GEYSER_PLUGIN:-} ]] || scripts/install-geyser-plugin")
+SOLANA_PREREQUISITES = [BUILD, PACKAGES, VALIDATOR, PLUGIN]
+SOLANA_PYTEST = "scripts/test-solana -p no:cacheprovider"
 
 
 @dataclass(frozen=True)
@@ -75,7 +78,8 @@ class Suite:
 
 # The longest jobs start first.
 SUITES = [
-    Suite("solana", "scripts/test-solana -p no:cacheprovider", [BUILD, PACKAGES, VALIDATOR], PYTEST_SHARD, 4),
+    Suite("solana", f"{SOLANA_PYTEST} -m 'not streams'", SOLANA_PREREQUISITES, PYTEST_SHARD, 4),
+    Suite("streams", f"{SOLANA_PYTEST} -m streams", SOLANA_PREREQUISITES, PYTEST_SHARD, 2),
     Suite("upgrade", f"env CARGO_BUILD_JOBS={min(8, CORE_COUNT)} {NEXTEST} -E '{UPGRADE_TESTS}'", [BUILD]),
     Suite("audit", ".venv/bin/python tests/audit/run_audit.py", [BUILD, PACKAGES]),
     Suite(
@@ -108,7 +112,9 @@ def parse_arguments() -> tuple[list[Suite], list[str] | None]:
     known_names = [suite.name for suite in SUITES]
     parser = argparse.ArgumentParser("scripts/test", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("suites", nargs="*", metavar="SUITE", help=", ".join(["all", *known_names]))
-    names = parser.parse_args(own_arguments).suites or [name for name in known_names if name != "solana"]
+    names = parser.parse_args(own_arguments).suites or [
+        name for name in known_names if name not in ("solana", "streams")
+    ]
     if unknown_names := set(names) - {"all", *known_names}:
         parser.error(f"unknown suites {sorted(unknown_names)}; expected all or some of {known_names}")
     suites = [suite for suite in SUITES if suite.name in names or "all" in names]

@@ -17,8 +17,8 @@ from websockets.asyncio.client import connect
 
 TOKEN_ACCOUNT_BYTES, BALANCE_OFFSET, DELEGATE_OFFSET, ALLOWANCE_OFFSET = 165, 64, 76, 121
 WINDOW_MS = 2_000
-RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.2, 30
-MAX_ATTEMPT_COUNT = 100
+RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.2, 10
+MAX_FAILURE_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -67,11 +67,14 @@ class Keeper:
     def __init__(self, client: Client, arguments: argparse.Namespace) -> None:
         self.client, self.arguments = client, arguments
         self.positions: dict[str, Position] = {}
-        # By address: the allowance for which a sweep is under way, or has landed.
-        self.fired_allowances: dict[str, int] = {}
+        self.running_addresses: set[str] = set()
+        # By address: the slot of the newest known sweep, and an allowance with its first attempt that may be unused.
+        self.swept_slots: dict[str, int] = {}
+        self.next_attempts: dict[str, tuple[int, int]] = {}
 
     def is_due(self, position: Position) -> bool:
-        return bool(min(position.balance - self.arguments.reserve, position.allowance) >= self.arguments.min_amount)
+        amount = min(position.balance - self.arguments.reserve, position.allowance)
+        return bool(amount >= self.arguments.min_amount and position.slot >= self.swept_slots.get(position.address, 0))
 
     async def follow_changes(self) -> None:
         arguments = self.arguments
@@ -79,37 +82,44 @@ class Keeper:
         async with asyncio.TaskGroup() as tasks:
             async for position in changes:
                 self.positions[position.address] = position
-                if self.is_due(position) and self.fired_allowances.get(position.address) != position.allowance:
-                    self.fired_allowances[position.address] = position.allowance
-                    tasks.create_task(self.sweep_account(position.address, position.allowance))
+                if self.is_due(position) and position.address not in self.running_addresses:
+                    self.running_addresses.add(position.address)
+                    tasks.create_task(self.sweep_account(position.address))
 
-    async def sweep_account(self, address: str, allowance: int) -> None:
-        """Fires the next attempt only after the last is final, so all copies together have one in flight."""
+    async def sweep_account(self, address: str) -> None:
+        """Gives up until the next change, because `programSubscribe` does not report that an account has closed."""
+        failure_count = 0
+        while self.is_due(self.positions[address]) and failure_count < MAX_FAILURE_COUNT:
+            if not await self.submit_attempt(self.positions[address]):
+                await asyncio.sleep(min(RETRY_DELAY_S * 2**failure_count, MAX_RETRY_DELAY_S))
+                failure_count += 1
+        self.running_addresses.remove(address)
+
+    async def submit_attempt(self, position: Position) -> bool:
+        """Returns whether the id has a successful sweep. After a restored allowance, that is an earlier one."""
+        address, allowance = position.address, position.allowance
+        known_allowance, attempt = self.next_attempts.get(address, (allowance, 0))
+        attempt = attempt if known_allowance == allowance else 0
         parameters = struct.pack("<QQB", self.arguments.reserve, allowance, self.arguments.decimals)
-        action, attempt = Custom("sweep", [address, self.arguments.vault], parameters), 0
-        while (position := self.positions[address]).allowance == allowance:
-            if not self.is_due(position):
-                del self.fired_allowances[address]
-                return
-            intent_id = f"sweep/{address}/{allowance}/{attempt}"
+        action = Custom("sweep", [address, self.arguments.vault], parameters)
+        intent_id = f"sweep/{address}/{allowance}/{attempt}"
+        try:
             intent = Intent(intent_id, action, window_ms=WINDOW_MS, min_solana_slot=position.slot)
-            try:
-                answer = await self.client.submit(intent)
-            except (RejectedError, InDoubtError) as error:
-                if isinstance(error, RejectedError) and not error.is_transient:
-                    raise
-                print(json.dumps({"intent_id": intent_id, "error": str(error)}), flush=True)
-            else:
-                if isinstance(answer, Submitted) and not answer.has_failed:
-                    print(json.dumps({"intent_id": intent_id, "signature": answer.signature}), flush=True)
-                    return
-                reason = answer.execution_error if isinstance(answer, Submitted) else getattr(answer, "reason", None)
-                print(json.dumps({"intent_id": intent_id, "reason": reason}), flush=True)
-                attempt += 1
-                # The account may have closed or changed its delegate, which `programSubscribe` does not report.
-                if attempt == MAX_ATTEMPT_COUNT:
-                    return
-            await asyncio.sleep(min(RETRY_DELAY_S * 2**attempt, MAX_RETRY_DELAY_S))
+            answer = await self.client.submit(intent)
+        except (RejectedError, InDoubtError) as error:
+            if isinstance(error, RejectedError) and not error.is_transient:
+                raise
+            print(json.dumps({"intent_id": intent_id, "error": str(error)}), flush=True)
+            return False
+        # Only a final answer leads to the next attempt, so all copies together have one in flight for this allowance.
+        self.next_attempts[address] = (allowance, attempt + 1)
+        if isinstance(answer, Submitted) and not answer.has_failed:
+            self.swept_slots[address] = max(self.swept_slots.get(address, 0), answer.solana_slot or position.slot + 1)
+            print(json.dumps({"intent_id": intent_id, "signature": answer.signature}), flush=True)
+            return True
+        reason = answer.execution_error if isinstance(answer, Submitted) else getattr(answer, "reason", None)
+        print(json.dumps({"intent_id": intent_id, "reason": reason}), flush=True)
+        return False
 
 
 async def run_keeper(arguments: argparse.Namespace) -> None:

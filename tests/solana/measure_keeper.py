@@ -1,6 +1,6 @@
 """Runs the example keeper over 10,000 changing token accounts, beside a bot that signs by itself.
 
-    cargo build --release -p custom-strategy
+    cargo build --workspace
     scripts/run-isolated .venv/bin/python tests/solana/measure_keeper.py VALIDATOR_BINARY GEYSER_PLUGIN
 
 The second phase has one executor killed and the stream of another cut. One observer times both bots, from the
@@ -147,7 +147,7 @@ def main() -> None:
     parser.add_argument("--sweeps-per-s", type=float, default=20)
     parser.add_argument("--duration-s", type=float, default=60, help="of each phase")
     arguments = parser.parse_args()
-    os.environ.setdefault("QUORATE_BINARY", "target/release/custom-strategy")
+    os.environ.setdefault("QUORATE_BINARY", "target/debug/custom-strategy")
     options = ["--ledger-argument=--alpenglow", f"--geyser-plugin={arguments.geyser_plugin}"]
     with (
         tempfile.TemporaryDirectory() as directory,

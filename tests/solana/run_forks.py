@@ -21,8 +21,9 @@ import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
-from solana_helpers import Cluster, Node, check_network_isolation, send_request, wait_until
+from solana_helpers import SOL, Cluster, Node, build_transfer, check_network_isolation, send_request, wait_until
 from solders.keypair import Keypair
+from solders.pubkey import Pubkey
 from token_book import Book, Keepers
 from transfer_load import TransferLoad
 
@@ -141,6 +142,8 @@ def main() -> None:
         book = Book(nodes[0], funder, fee_payer.pubkey(), 400) if plugin else None
         for path in create_deployment(binary, directory, nodes, fee_payer, arguments.slot_ms, book):
             stack.enter_context(run_process([binary, "executor", "--config", path]))
+        record_payer = Pubkey.from_string(tomllib.loads(path.read_text())["record_payer"]["address"])
+        nodes[0].run_transaction([build_transfer(funder.pubkey(), record_payer, SOL)], [funder])
         cluster = Cluster(directory)
         cluster.wait_until_ready()
         config, websocket_url = (

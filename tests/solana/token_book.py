@@ -188,13 +188,18 @@ class Keepers:
     def check_sweeps(self) -> Counter[str]:
         """Waits until no account needs a sweep, and returns the number of ids with each result."""
 
-        def is_swept() -> bool:
-            balances = [balance for balance, _ in self.book.read_positions().values()]
-            return max(balances) < RESERVE + MIN_AMOUNT and {*self.list_landed_signatures()} == {
-                *self.list_signatures()
-            }
+        def list_open_items() -> list[object]:
+            positions = self.book.read_positions().items()
+            due = [(address, *position) for address, position in positions if position[0] >= RESERVE + MIN_AMOUNT]
+            return [*due, *({*self.list_landed_signatures()} ^ {*self.list_signatures()})]
 
-        wait_until("every account is swept, and the keepers know each landing", is_swept, 1)
+        try:
+            wait_until("every account is swept, and the keepers know each landing", lambda: not list_open_items(), 1)
+        except AssertionError as error:
+            items = list_open_items()
+            lines = [line for path in self.paths for line in path.read_text().splitlines()]
+            lines = [line for line in lines if any(item[0] in line for item in items if isinstance(item, tuple))]
+            raise AssertionError(f"open_items={items}, lines={lines[-20:]}") from error
         answers, signatures = self.read_answers(), set(self.list_signatures())
         states = Counter(intent_id.rsplit("/", 1)[0] for intent_id, answer in answers.items() if answer in signatures)
         assert set(states.values()) == {1}, f"a state was swept twice: {states.most_common(1)}"

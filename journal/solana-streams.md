@@ -1,0 +1,62 @@
+# Streaming accounts and landings from Solana
+
+**Problem.** A poll reads 99 accounts. In a trial by an independent tester (a model), 490 of 500 sampled positions of a book of 5,000 were refused, and changing one
+address needed a restart of all executors. Each executor also made five `getBlock` calls per second, of several megabytes each on a public cluster.
+
+## The stream adds content, and decides nothing
+
+| option | why not |
+| --- | --- |
+| The stream replaces the polls, with finality from its slot statuses | The polls hold every rule on heights, shared nodes and finality, and each would need a second version. Yellowstone describes its order as behavior, not as a contract. |
+| **The polls stay, and a streamed block is looked up by their blockhash** | Chosen. A fork, another cluster or a lagging stream is then a failed look-up. The requests stay at 38 per second, because `getSignatureStatuses` takes the place of `getBlock`. |
+
+The stream and the poll race. A window is published when the poll shows a block, and again when the stream completes it. The heartbeat's mask of incomplete blocks already made the default pin wait for a
+quorum that has the accounts, so the core did not change. A state that has its accounts never gets others.
+
+## Accounts that leave a filter
+
+A server sends an update only if its *new* value matches. An account that stops matching would keep its last value on all five executors, which is a wrong answer that no vote catches.
+
+| option | what it misses, or costs |
+| --- | --- |
+| The owner's filter alone | Every closure. A prototype had 123 wrong snapshots of 126. |
+| Also `lamports == 0` | The design's choice, and right in 126 of 126. It misses a change of the filtered data, and an account that is closed and funded again in one block, which any user can do. |
+| The owner without filters, and all accounts without data | It misses an account that another program takes over. For the Token program it is most of the chain anyway. |
+| Also subscribe to each known address | Each new account resends the whole list, 450 KB for 10,000, and can leave before the server applies it. |
+| **A second subscription to every write, with an empty data slice** | Chosen. It is complete for any number of accounts, and each subscription checks the other. It needs `any: true`, and about 200 bytes per written account and block. |
+
+The two are matched by the transaction's signature, because `write_version` differs between the validators behind one URL. The cost on a public cluster was not measured.
+
+An absent account is `account_not_watched`. `account_not_found` would be a guess, and the example `top_up` would pay its whole target on it.
+The first test of a departure used `Revoke`, and failed: the Token program clears the delegate's tag and leaves its key, so the account still matched.
+
+## Landings
+
+Block meta does not count the transactions that pass a filter, and all executors run the same server software, so one late transaction could be missing on a quorum.
+
+- **Absence.** Each landing changes its fee payer's balance. The pre- and post-balances of a block's transactions must lead from the last known balance to the streamed account. The first version accepted any
+  starting balance for a key that it had not seen, and its own test then lost the first of three landings. Such a block is now fetched.
+- **Presence.** Agave 4.2.2 does not number its banks, so a server can mix two versions of a slot, with consistent balances. `getSignatureStatuses` confirms each signature, and supplies the error in the JSON form that `getBlock` has.
+- **New keys.** A block keeps the keys of its subscription, and is fetched if the executor needs another by the time that it is final.
+
+A stream counts as an own node in `init` and in `shared_ledger_node`, which gave the heartbeat a third hash.
+
+## Changing the rules
+
+`ledger.watch` is in the cluster document, and not among the values that a handshake compares. Executors with different rules only abstain differently.
+A new follower takes over when its snapshot is complete, so the accounts that both rules select stay readable.
+
+## The keeper's id
+
+| id | fault |
+| --- | --- |
+| A hash of the account | A balance returns to an earlier value, and two deposits in a row give two sweeps of the same tokens. |
+| The slot of the change | The same two sweeps, and a restarted bot does not know it. |
+| **The delegate's allowance** | Chosen. The tester then restored an allowance with `Approve`, and the keeper took the old landing for its own. It now compares the landing's slot with that of its change. |
+
+## Measurements
+
+[Solana](../docs/solana.md#measurements) has the keeper's figures. The mean sweep landed 1.16, 1.23 and 1.54 blocks after its change, and the direct bot's 1.00 to 1.03. With the nearest executor killed and one stream cut, it was 2.01 to 2.21.
+An executor held 427 to 439 MiB. With 5,000 changes per second the validator closed the keeper's WebSocket, so that run has no figures.
+
+Not run: a provider, the upstream plugin with this client, and a public cluster's volume.
