@@ -385,7 +385,7 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/Error" }
     TooLarge:
-      description: The body exceeds 64 KiB, or the transaction would exceed 1,232 bytes.
+      description: The body exceeds 64 KiB, or the transaction would exceed 1,232 bytes, or 4,096 in version 1.
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Error" }
@@ -437,6 +437,8 @@ components:
           description: Defaults to the slot of a slot-bound id, or else the newest that the fastest quorum holds.
           type: integer
           minimum: 0
+        lifetime_slots: { type: integer, minimum: 1, description: The transaction expires this many slots after its pin. The default is the maximum. }
+        transaction_version: { type: integer, enum: [1], description: Selects the version 1 format of up to 4096 bytes. }
         compute_unit_limit: { type: integer, minimum: 0 }
         compute_unit_price:
           description: Micro-lamports per compute unit. Defaults to the pinned slot's fee estimate, or on Solana the market price.

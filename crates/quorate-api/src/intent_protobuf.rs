@@ -30,6 +30,8 @@ const DRY_RUN: u32 = 12;
 const LABEL: u32 = 13;
 const MIN_SOLANA_SLOT: u32 = 14;
 const PRIORITY: u32 = 15;
+const LIFETIME_SLOTS: u32 = 16;
+const TRANSACTION_VERSION: u32 = 17;
 /// The least that an element of `accounts` or `target_weights` takes.
 const MIN_ELEMENT_BYTES: usize = 36;
 
@@ -91,6 +93,8 @@ impl Intent {
         writer.write_bytes(LABEL, self.label.as_ref());
         writer.write_varint(MIN_SOLANA_SLOT, self.min_solana_slot);
         writer.write_bytes(PRIORITY, self.priority.map(Priority::to_name));
+        writer.write_varint(LIFETIME_SLOTS, self.options.lifetime_slots);
+        writer.write_varint(TRANSACTION_VERSION, self.options.transaction_version);
     }
 
     /// Sets `triggered_at_ms` in an encoded intent. Protobuf takes the last value of a field.
@@ -175,6 +179,8 @@ fn decode_intent(bytes: &[u8]) -> Result<Intent, ApiError> {
             COMPUTE_UNIT_LIMIT => options.compute_unit_limit = Some(field.to_u32()?),
             COMPUTE_UNIT_PRICE => options.compute_unit_price = Some(field.to_u64()?),
             FEE_PAYER => fee_payer = Some(field.to_bytes()?),
+            LIFETIME_SLOTS => options.lifetime_slots = Some(field.to_u32()?),
+            TRANSACTION_VERSION => options.transaction_version = Some(field.to_u32()?),
             DRY_RUN => is_dry_run = field.to_bool()?,
             LABEL => label = Some(field.to_str()?),
             MIN_SOLANA_SLOT => min_solana_slot = Some(field.to_u64()?),

@@ -25,6 +25,7 @@ mod driver;
 mod executor_client;
 mod groups;
 mod options;
+mod price_ladder;
 mod results;
 pub mod router;
 mod subscription;

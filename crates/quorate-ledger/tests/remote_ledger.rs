@@ -37,7 +37,7 @@ fn create_submission(tag: u8, deadline_us: u64) -> Submission<'static> {
 #[test]
 fn deadline_that_passes_during_encoding_withholds_only_that_submission() {
     let (ledger, socket, _) = connect_to_mock();
-    let oversized = Submission { bytes: &[0; 1233], ..create_submission(4, 1000) };
+    let oversized = Submission { bytes: &[0; 4097], ..create_submission(4, 1000) };
     let submissions = [create_submission(1, 99), create_submission(2, 150), create_submission(3, 200), oversized];
     let now_us = Cell::new(100);
     let report = ledger.send_transactions(&submissions, &|| now_us.replace(200));

@@ -15,10 +15,12 @@ use crate::builtin::instructions;
 use crate::programs::COMPUTE_BUDGET_PROGRAM;
 use crate::{LookupTable, SlotState, ValidationError};
 
-/// Returns the lookup tables and the keys of a bot's own instructions. Other strategies name theirs only in a build.
+/// Returns the lookup tables and the keys of a bot's own instructions. Other strategies name theirs only in a build, and
+/// version 1 ignores the tables.
 fn split_addresses<'a>(body: &BodyView<'a>) -> (&'a [Address], &'a [Address]) {
     let input = (body.strategy_name == instructions::NAME).then_some(body.input);
-    input.and_then(instructions::split_addresses).unwrap_or_default()
+    let (tables, keys) = input.and_then(instructions::split_addresses).unwrap_or_default();
+    (if body.options.is_version_1() { &[] } else { tables }, keys)
 }
 
 /// Returns the tables whose entries [`pin_body`] needs.

@@ -35,4 +35,14 @@ pub struct TransactionOptions {
     pub compute_unit_price: Option<u64>,
     /// Defaults to the signer that a bot's own instructions name, or else to the default fee payer of the pinned slot.
     pub fee_payer: Option<Address>,
+    /// The transaction expires this many slots after its pin. Defaults to the cluster's value, which is the maximum.
+    pub lifetime_slots: Option<u32>,
+    /// `Some(1)` selects the version 1 format. The default is legacy, or version 0 with lookup tables.
+    pub transaction_version: Option<u32>,
+}
+
+impl TransactionOptions {
+    pub fn is_version_1(&self) -> bool {
+        self.transaction_version == Some(1)
+    }
 }

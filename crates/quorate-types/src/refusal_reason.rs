@@ -31,7 +31,7 @@ define_refusal_reasons! {
     Expired = 10, "expired", "Only in outcomes of earlier releases: a slot-bound id expired without a landing.";
     PositionHealthy = 11, "position_healthy", "The position is healthy at the pinned slot.";
     AccountNotFound = 12, "account_not_found", "An account that the action reads does not exist at the pinned slot.";
-    TransactionTooLarge = 13, "transaction_too_large", "The transaction exceeds 1,232 bytes.";
+    TransactionTooLarge = 13, "transaction_too_large", "The transaction exceeds 1,232 bytes, or 4,096 in version 1.";
     ProgramNotAllowed = 14, "program_not_allowed", "The transaction calls a program or an instruction that the limits do not allow.";
     FeeLimitExceeded = 15, "fee_limit_exceeded", "The transaction's fee exceeds the limit.";
     UnknownStrategy = 16, "unknown_strategy", "No quorum has the requested strategy version.";

@@ -12,18 +12,23 @@ use super::{Charge, FeePayerId, RefusalReason, Slot, hash_parts};
 
 /// The position of the scalar `S` of the fee payer's signature, which follows a count byte and the point `R`.
 const SIGNATURE_SCALAR_RANGE: Range<usize> = 33..65;
+/// The first byte of a version 1 transaction, which ends with its signatures.
+pub const VERSION_1_PREFIX: u8 = 0x81;
 
 /// The first 16 bytes of a SHA-256 that identifies a signed transaction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
 impl Digest {
-    /// Hashes the scalar of the fee payer's signature and a 128-bit checksum of all of `signed_bytes`, in one block.
+    /// Hashes the scalar of one signature and a 128-bit checksum of all of `signed_bytes`, in one block.
     ///
     /// Ed25519 has already hashed the message with SHA-512, so two messages have different scalars. The checksum adds
     /// the other signatures, and any corruption of the bytes since the signing.
     pub fn from_transaction(signed_bytes: &[u8]) -> Self {
-        let scalar = signed_bytes.get(SIGNATURE_SCALAR_RANGE).unwrap_or_default();
+        let scalar = match signed_bytes {
+            [VERSION_1_PREFIX, ..] => &signed_bytes[signed_bytes.len().saturating_sub(SIGNATURE_SCALAR_RANGE.len())..],
+            _ => signed_bytes.get(SIGNATURE_SCALAR_RANGE).unwrap_or_default(),
+        };
         Self(hash_parts(&[scalar, &xxh3_128(signed_bytes).to_le_bytes()]))
     }
 

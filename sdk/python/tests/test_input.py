@@ -70,6 +70,7 @@ def test_protobuf_reads_every_field_of_an_encoded_intent(number: int) -> None:
     ]
     options: dict[str, Any] = dict.fromkeys(["pinned_slot", "compute_unit_price", "min_solana_slot"], number << 32)
     options |= {"window_ms": number, "compute_unit_limit": number, "dry_run": True, "label": text, "priority": "low"}
+    options |= {"lifetime_slots": number, "transaction_version": 1}
     for action, fields in cases:
         encoded = encode_submit(number, Intent(text, action, fee_payer=address, **options), number, number)
         submit = {"intent_id": text, "triggered_at_ms": number, "fee_payer": key, **options, **fields}

@@ -8,6 +8,7 @@ import { addJsonMethod } from "./decoding.js";
 import { Discovery } from "./discovery.js";
 import { Driver } from "./driver.js";
 import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
+import { createFieldError } from "./errors.js";
 import { Executor } from "./generated/quorate/v1/executor_pb.js";
 import { type Provisional, ProvisionalSchema } from "./generated/quorate/v1/preview_pb.js";
 import type { Intent } from "./intent.js";
@@ -118,6 +119,24 @@ export class Client {
         call.pinnedSlot = Number(namedSlot ?? table.pinSlot);
       this.#driver.startCall(call, now);
     });
+  }
+
+  /**
+   * Submits `intent` with each of `prices` in turn, under the ids `ID/0`, `ID/1` and so on. It goes on only after the
+   * refusal `ledger_timeout`, and returns the last answer. After an error, the same call resumes the ladder.
+   */
+  async submitPriceLadder(
+    intent: Intent,
+    prices: readonly (number | bigint)[],
+    options: SubmitOptions = {},
+  ): Promise<FinalAnswer> {
+    parseIntentId(checkKeys("intent", intent, INTENT_KEYS).intentId);
+    for (const [index, computeUnitPrice] of prices.entries()) {
+      const answer = await this.submit({ ...intent, intentId: `${intent.intentId}/${index}`, computeUnitPrice }, options);
+      const hasTimedOut = answer.status === "refused" && answer.reason === "ledger_timeout";
+      if (!hasTimedOut || index + 1 === prices.length) return answer;
+    }
+    throw createFieldError("prices", prices, "at least one price");
   }
 
   /**

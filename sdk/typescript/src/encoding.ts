@@ -51,6 +51,8 @@ export const INTENT_KEYS: readonly (keyof Intent)[] = [
   "label",
   "minSolanaSlot",
   "priority",
+  "lifetimeSlots",
+  "transactionVersion",
 ];
 const ACTION_KEYS: { [Kind in Action["kind"]]: readonly (keyof Extract<Action, { kind: Kind }>)[] } = {
   liquidation: ["kind", "position", "version"],
@@ -118,6 +120,8 @@ export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number,
   if (intent.label !== undefined) writer.uint32(INTENT.label).string(checkLabel(intent.label));
   writeUint64(writer, INTENT.minSolanaSlot, "minSolanaSlot", intent.minSolanaSlot);
   if (intent.priority !== undefined) writer.uint32(INTENT.priority).string(checkPriority(intent.priority));
+  writeUint32(writer, INTENT.lifetimeSlots, "lifetimeSlots", intent.lifetimeSlots);
+  writeUint32(writer, INTENT.transactionVersion, "transactionVersion", intent.transactionVersion);
   writeAction(writer, intent.action);
   const encoded = writer.ldelim().ldelim().finish();
   if (encoded.length > MAX_INTENT_BYTES) {

@@ -88,6 +88,10 @@ export interface Intent {
   readonly minSolanaSlot?: number | bigint;
   /** At most the token's `max_priority`. Defaults to "normal", or to a lower `max_priority`. */
   readonly priority?: "high" | "normal" | "low";
+  /** The transaction expires this many slots after its pin. Defaults to the cluster's value, which is the maximum. */
+  readonly lifetimeSlots?: number;
+  /** 1 selects Solana's version 1 format, of up to 4,096 bytes and without lookup tables. */
+  readonly transactionVersion?: 1;
 }
 
 /** Returns the text that identifies the intent in the outcome stream. Its bytes start the intent address. */

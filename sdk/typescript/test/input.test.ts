@@ -63,7 +63,7 @@ test("concatenated calls are one batch", () => {
   const custom: Action = { kind: "custom", strategy: "stop_loss", version: 2, addresses, parameters: Buffer.of(1) };
   const intents: Intent[] = [
     { intentId: "a😀", action, label: "desk/é", minSolanaSlot: 7, priority: "high" },
-    { intentId: "@7:b", action },
+    { intentId: "@7:b", action, lifetimeSlots: 4, transactionVersion: 1 },
     { intentId: "c", action: custom, pinnedSlot: 2n ** 63n + 1n },
   ];
   const encoded = new Uint8Array(Buffer.concat(intents.map((intent, index) => encodeSubmit(index + 1, intent, 5, 99))));
@@ -77,6 +77,7 @@ test("concatenated calls are one batch", () => {
     [undefined, undefined, 2n ** 63n + 1n],
   );
   assert.deepEqual([messages[0]?.label, messages[0]?.minSolanaSlot, messages[0]?.priority], ["desk/é", 7n, "high"]);
+  assert.deepEqual([messages[1]?.lifetimeSlots, messages[1]?.transactionVersion], [4, 1]);
   assert.deepEqual(messages[2]?.action.value, {
     $typeName: "quorate.v1.Custom",
     strategy: "stop_loss",

@@ -115,10 +115,10 @@ fn check_at_most_once(history: &History, key: IntentKey, intent: &IntentHistory)
         return Err(format!("landed more than once: {landings:?}"));
     }
     for (index, later) in intent.sends.iter().enumerate() {
-        let can_land = |pinned_slot| later.time_us < history.ledger.get_expiry_us(pinned_slot);
+        let can_land = |transaction| later.time_us < history.ledger.get_expiry_us(transaction);
         for earlier in intent.sends[..index].iter().filter(|earlier| earlier.transaction != later.transaction) {
             let has_landed = landings.iter().any(|landing| landing.transaction == earlier.transaction);
-            if can_land(later.transaction.pinned_slot) && (has_landed || can_land(earlier.transaction.pinned_slot)) {
+            if can_land(later.transaction) && (has_landed || can_land(earlier.transaction)) {
                 return Err(format!("two versions could land: {earlier:?} and {later:?}"));
             }
         }

@@ -160,9 +160,9 @@ impl Ledger {
         self.schedule[(slot - FIRST_SLOT) as usize % SCHEDULE_BLOCK_COUNT]
     }
 
-    /// Returns the time from which bytes that are pinned to `pinned_slot` are rejected.
-    pub fn get_expiry_us(&self, pinned_slot: Slot) -> u64 {
-        self.get_end_us(pinned_slot + self.lifetime_slots)
+    /// Returns the time from which `transaction` is rejected.
+    pub fn get_expiry_us(&self, transaction: Transaction) -> u64 {
+        self.get_end_us(transaction.get_expiry_slot(self.lifetime_slots))
     }
 
     /// Returns the time from which `landing` can no longer be undone.
@@ -187,7 +187,7 @@ impl Ledger {
     }
 
     pub(crate) fn receive_transaction(&mut self, now_us: u64, transaction: Transaction) -> Reception {
-        if now_us >= self.get_expiry_us(transaction.pinned_slot) {
+        if now_us >= self.get_expiry_us(transaction) {
             return Reception::Dropped;
         }
         if let Some(landing) = self.iter_landings(transaction.key).find(|landing| landing.transaction == transaction) {
@@ -217,7 +217,7 @@ impl Ledger {
 
     /// Like [`Self::receive_transaction`] for an epoch record with the blockhash of `pinned_slot`.
     pub fn receive_record(&mut self, now_us: u64, pinned_slot: Slot, record: RecordEntry) -> Reception {
-        if now_us >= self.get_expiry_us(pinned_slot) {
+        if now_us >= self.get_end_us(pinned_slot + self.lifetime_slots) {
             return Reception::Dropped;
         }
         let is_duplicate = |landed: &&LandedRecord| landed.pinned_slot == pinned_slot && landed.record == record;

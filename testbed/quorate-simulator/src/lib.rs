@@ -38,7 +38,7 @@ pub use history::{History, IntentHistory, StopEvent};
 pub use ledger::{ChainSettings, LandedRecord, Reception};
 pub use scenario::{RunReport, Scenario, Step, run_seed};
 pub use settings::{Settings, create_topology};
-pub use transaction::ActionKind;
+pub use transaction::{ActionKind, SHORT_LIFETIME_PRICE};
 pub use world::{FaultId, World};
 
 /// Microseconds per millisecond. All simulated times are in microseconds.

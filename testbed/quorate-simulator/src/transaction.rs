@@ -21,6 +21,9 @@ const ADDRESS_BYTES: usize = 32;
 /// A body has a count, an address and the action's number. A compute-unit price may follow.
 const ACTION_BYTES: usize = ADDRESS_BYTES + 2;
 
+/// A request with this price also has half of the cluster's lifetime, like an attempt of a price ladder.
+pub const SHORT_LIFETIME_PRICE: u8 = 3;
+
 /// A pin that is further behind the newest slot is stale.
 const MAX_PIN_AGE_SLOTS: Slot = 4;
 
@@ -101,7 +104,7 @@ impl BuildInputs {
             bytes: transaction.to_bytes(),
             signature: transaction.to_signature(),
             digest: transaction.to_digest(),
-            expiry_slot: request.pinned_slot + self.lifetime_slots,
+            expiry_slot: transaction.get_expiry_slot(self.lifetime_slots),
             fingerprint: Fingerprint([0, 0, is_price_wrong.into(), 0, 0, 0, self.build_defect.into(), 0]),
             fee_payer: FeePayerId::from_address(&transaction.get_fee_payer()),
             fee_lamports: FEE_LAMPORTS,
@@ -143,6 +146,11 @@ impl Transaction {
             build_defect: bytes[26],
             compute_unit_price: bytes[27],
         }
+    }
+
+    pub fn get_expiry_slot(self, cluster_lifetime_slots: u64) -> Slot {
+        let divisor = if self.compute_unit_price == SHORT_LIFETIME_PRICE { 2 } else { 1 };
+        self.pinned_slot + cluster_lifetime_slots.div_ceil(divisor)
     }
 
     pub fn get_fee_payer(self) -> FeePayerAddress {

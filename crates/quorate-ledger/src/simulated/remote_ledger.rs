@@ -7,13 +7,13 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use quorate_transaction::MAX_TRANSACTION_BYTES;
+use quorate_transaction::MAX_VERSION_1_BYTES;
 use quorate_types::{Ownership, Slot};
 
 use super::deadline_send::{SendStatus, send_before_deadline};
 use super::socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
 use super::subscription::{self, FeedStream};
-use super::wire::{Datagram, Hello, Ping, Receipt, SUBMISSION_BYTES};
+use super::wire::{Datagram, Hello, Ping, Receipt, SUBMISSION_BYTES, count_fragments, split_transaction};
 use crate::{Block, SendFailure, SendReport, StateMessage, Submission};
 
 /// The most submissions in one system call: generic segmentation offload (GSO) takes at most 65,507 bytes.
@@ -129,7 +129,7 @@ impl RemoteLedger {
         SEND_BUFFER.with_borrow_mut(|buffer| {
             while !remaining.is_empty() {
                 let is_segmenting = self.is_segmenting.load(Ordering::Relaxed);
-                let count = remaining.len().min(if is_segmenting { MAX_SEGMENT_COUNT } else { 1 });
+                let count = if is_segmenting { count_fitting_submissions(remaining) } else { 1 };
                 let (now_us, result) = self.send_segments(&remaining[..count], clock, buffer);
                 if is_segmenting && result.as_ref().is_err_and(|error| self.disable_segmentation(error)) {
                     continue;
@@ -155,9 +155,10 @@ impl RemoteLedger {
             let mut earliest_deadline_us = u64::MAX;
             buffer.clear();
             for &Submission { tag, bytes, deadline_us } in submissions {
-                if deadline_us >= now_us && bytes.len() <= MAX_TRANSACTION_BYTES {
+                if deadline_us >= now_us && bytes.len() <= MAX_VERSION_1_BYTES {
                     earliest_deadline_us = earliest_deadline_us.min(deadline_us);
-                    Datagram::Submission { sender_index: self.sender_index, tag, bytes }.encode(buffer);
+                    let sender_index = self.sender_index;
+                    split_transaction(bytes, |bytes| Datagram::Submission { sender_index, tag, bytes }.encode(buffer));
                 }
             }
             if buffer.is_empty() {
@@ -269,6 +270,16 @@ impl RemoteLedger {
     }
 }
 
+/// Returns how many of the first `submissions` one system call takes, which is at least one.
+fn count_fitting_submissions(submissions: &[Submission<'_>]) -> usize {
+    let mut segment_count = 0;
+    let add_submission = |submission: &&Submission<'_>| {
+        segment_count += count_fragments(submission.bytes.len());
+        segment_count <= MAX_SEGMENT_COUNT
+    };
+    submissions.iter().take_while(add_submission).count().max(1)
+}
+
 fn get_wildcard_address(destination: SocketAddr) -> SocketAddr {
     match destination {
         SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
@@ -281,7 +292,7 @@ fn record_result(submissions: &[Submission<'_>], now_us: u64, result: io::Result
     for &Submission { tag, bytes, deadline_us } in submissions {
         let failure = match &result {
             _ if deadline_us < now_us => SendFailure::DeadlinePassed,
-            _ if bytes.len() > MAX_TRANSACTION_BYTES => SendFailure::TransportError,
+            _ if bytes.len() > MAX_VERSION_1_BYTES => SendFailure::TransportError,
             Ok(_) => {
                 report.sent_count += 1;
                 continue;

@@ -150,8 +150,8 @@ impl BlockJson<'_> {
                             unparsed_fee_payers.push(parsed.0.fee_payer);
                             parsed
                         }
-                        // Executors build only legacy and version 0 transactions.
-                        None if json["version"].as_u64() > Some(0) => continue,
+                        // Executors build no transaction of a later version.
+                        None if json["version"].as_u64() > Some(1) => continue,
                         None => return Err(create_error("has a transaction without a fee payer")),
                     }
                 }

@@ -16,8 +16,8 @@ use crate::programs::MEMO_PROGRAM;
 use crate::strategy::{create_instruction, create_plan};
 use crate::wire::{Reader, write_prefixed_bytes, write_varint};
 use crate::{
-    MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, PinnedState, Plan,
-    Strategy, StrategyInput, ValidationError,
+    MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, MAX_VERSION_1_BYTES,
+    PinnedState, Plan, Strategy, StrategyInput, TransactionOptions, ValidationError,
 };
 
 pub const NAME: &str = "instructions";
@@ -34,13 +34,15 @@ pub struct InstructionsStrategy;
 pub(crate) fn encode_input(
     instructions: &[Instruction],
     lookup_tables: &[Address],
+    options: &TransactionOptions,
     InputBuffer { addresses, parameters }: &mut InputBuffer,
 ) -> Result<(), ValidationError> {
     ValidationError::check_size("the length of lookup_tables", lookup_tables.len(), MAX_ACCOUNT_COUNT)?;
     ValidationError::check_size("the length of instructions", instructions.len(), MAX_INSTRUCTION_COUNT)?;
     let payload_bytes =
         instructions.iter().map(|instruction| 3 + instruction.accounts.len() + instruction.data.len()).sum();
-    ValidationError::check_size("the size of instructions in bytes", payload_bytes, MAX_TRANSACTION_BYTES)?;
+    let max_bytes = if options.is_version_1() { MAX_VERSION_1_BYTES } else { MAX_TRANSACTION_BYTES };
+    ValidationError::check_size("the size of instructions in bytes", payload_bytes, max_bytes)?;
 
     let mut keys = KeySet::new();
     parameters.extend([lookup_tables.len() as u8, instructions.len() as u8]);

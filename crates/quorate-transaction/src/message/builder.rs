@@ -1,11 +1,15 @@
 //! Validates requests and builds their messages. It holds no secret, so a checker can run it too.
 
 use bytes::Bytes;
-use quorate_types::{BuildError, FeePayerId, Fingerprint, PeriodCaps, RefusalReason, Request, Slot, TokenId};
+use quorate_types::{
+    BuildError, FeePayerId, Fingerprint, IntentKey, PeriodCaps, RefusalReason, Request, Slot, TokenId,
+};
 use smallvec::SmallVec;
 use solana_address::Address;
+use solana_hash::Hash;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::buffer_pool::release_buffer;
 use super::compiler::MessageCompiler;
 use super::compute_budget::{
     FRAME_COMPUTE_UNITS, SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG, cover_frame_cost,
@@ -20,7 +24,7 @@ use crate::build_failure::BuildFailure;
 use crate::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM, instructions};
 use crate::ingress_pins::{PinnedTable, find_pinned_tables};
 use crate::limits::{Policy, PolicyTable, Spending};
-use crate::programs::MEMO_PROGRAM;
+use crate::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
 use crate::strategy::{call_strategy, release_plan};
 use crate::{
     Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, Rent, SettingsError,
@@ -144,7 +148,11 @@ impl MessageBuilder {
         if let Action::Instructions { instructions, lookup_tables } = action {
             let mut compiler = MessageCompiler::new(instructions);
             let budget = self.prepare_message(&resolved, &mut compiler, || 0)?;
-            compiler.check_minimum_size(!lookup_tables.is_empty())?;
+            if options.is_version_1() {
+                release_buffer(compiler.compile_version_1(&Hash::default(), IntentKey([0; 16]), &budget)?.bytes);
+            } else {
+                compiler.check_minimum_size(!lookup_tables.is_empty())?;
+            }
             self.check_limits(&resolved, instructions, (&budget, compiler.count_signers()), self.rent)?;
             if self.has_memo_cost && options.compute_unit_limit.is_none() {
                 let programs = instructions.iter().map(|instruction| &instruction.program_id);
@@ -154,7 +162,7 @@ impl MessageBuilder {
         } else {
             let (compute_unit_limit, compute_unit_price) =
                 (resolved.compute_unit_limit, options.compute_unit_price.unwrap_or(0));
-            let budget = ComputeBudget { compute_unit_limit, compute_unit_price, precompile_signature_count: 0 };
+            let budget = ComputeBudget { compute_unit_limit, compute_unit_price, ..ComputeBudget::default() };
             self.check_limits(&resolved, &[], (&budget, 1), self.rent)?;
             match action {
                 Action::Liquidation { .. } => resolved.policy.check_program(&LENDING_PROGRAM)?,
@@ -185,7 +193,8 @@ impl MessageBuilder {
         let ResolvedBody { strategy, fee_payer, .. } = resolved;
 
         // The ledger's own age rule rejects this blockhash after `expiry_slot`.
-        let expiry_slot = request.pinned_slot.saturating_add(self.lifetime_slots);
+        let expiry_slot =
+            request.pinned_slot.saturating_add(body.options.lifetime_slots.map_or(self.lifetime_slots, Slot::from));
         let blockhash = expiry_slot.checked_sub(self.max_blockhash_age).and_then(|slot| state.get_blockhash(slot));
         let blockhash = blockhash.ok_or_else(|| {
             let message = format!("this executor lacks the blockhash that expires in slot {expiry_slot}");
@@ -212,7 +221,9 @@ impl MessageBuilder {
         if !self.policies.date_charge(&mut spending.charge, state.get_time_range_ms()) {
             return Err(BuildError::SlotUnavailable.into());
         }
-        let compiled = if body.pins.table_lengths.is_empty() {
+        let compiled = if body.options.is_version_1() {
+            compiler.compile_version_1(blockhash, request.key, &budget)?
+        } else if body.pins.table_lengths.is_empty() {
             let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
             let tables: Result<SmallVec<[_; 2]>, _> = tables.collect();
             check_inputs()?;
@@ -265,6 +276,12 @@ impl MessageBuilder {
             let message = format!("compute_unit_limit is {compute_unit_limit}; expected 1 to {MAX_COMPUTE_UNIT_LIMIT}");
             return Err(ValidationError::from_invalid_action(message));
         }
+        if let Some(count) =
+            body.options.lifetime_slots.filter(|&count| !(1..=self.lifetime_slots).contains(&count.into()))
+        {
+            let message = format!("lifetime_slots is {count}; expected 1 to the cluster's {}", self.lifetime_slots);
+            return Err(ValidationError::from_invalid_action(message));
+        }
         Ok(ResolvedBody {
             strategy,
             options: body.options,
@@ -296,7 +313,12 @@ impl MessageBuilder {
         }
         let entries = instructions.iter().map(|entry| (&entry.program_id, entry.accounts.len(), &entry.data[..]));
         let (mut budget, options) = (ComputeBudget::from_instructions(entries)?, &resolved.options);
-        if let Some(address) = compiler.find_fixing_address() {
+        // A header is no addition to the list. It takes the values of the list's own compute-budget instructions.
+        let fixing_address = match options.is_version_1() {
+            true => instructions.iter().map(|entry| &entry.program_id).find(|&id| *id == COMPUTE_BUDGET_PROGRAM),
+            false => compiler.find_fixing_address(),
+        };
+        if let Some(address) = fixing_address {
             let limit = options.compute_unit_limit.map(|limit| ("compute_unit_limit", limit.into()));
             if let Some((name, value)) = limit.or(options.compute_unit_price.map(|price| ("compute_unit_price", price)))
             {
@@ -313,7 +335,9 @@ impl MessageBuilder {
                 (None, market_price) => market_price
                     .min(budget.compute_max_price(compiler.count_signers(), resolved.pinned_max_fee_lamports)),
             };
-            compiler.add_compute_budget(budget)?;
+            if !options.is_version_1() {
+                compiler.add_compute_budget(budget)?;
+            }
         }
         Ok(budget)
     }

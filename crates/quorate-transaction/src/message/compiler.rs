@@ -1,13 +1,13 @@
 //! Compiles instructions to message bytes.
 //!
-//! The output equals that of `solana_message`'s `Message::new_with_blockhash` and `v0::Message::try_compile`, with the
-//! intent address appended to the static keys. A property test checks that. `journal/message-compiler.md` explains why
+//! The output equals that of `solana_message`'s `Message::new_with_blockhash`, `v0::Message::try_compile` and
+//! `v1::Message::try_compile_with_config`, with the intent address appended to the static keys. A property test checks that. `journal/message-compiler.md` explains why
 //! this crate does not call them.
 
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use quorate_types::IntentKey;
+use quorate_types::{IntentKey, VERSION_1_PREFIX};
 use smallvec::SmallVec;
 use solana_address::Address;
 use solana_hash::Hash;
@@ -17,8 +17,8 @@ use super::buffer_pool::{release_buffer, take_buffer};
 use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG};
 use super::intent_address::reject_reserved_addresses;
 use super::{
-    ComputeBudget, KeySet, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, SIGNATURE_BYTES,
-    VERSION_0_PREFIX, encode_intent_address,
+    ComputeBudget, KeySet, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, MAX_VERSION_1_BYTES,
+    SIGNATURE_BYTES, TransactionConfig, VERSION_0_PREFIX, encode_intent_address, version_1,
 };
 use crate::ValidationError;
 use crate::body::TipPrefix;
@@ -41,8 +41,8 @@ type KeyIndexes = ArrayVec<u8, MAX_ACCOUNT_COUNT>;
 /// By key index. It has an entry for every `u8`, so a read needs no bounds check.
 type MessageIndexes = [u8; 256];
 
-fn check_transaction_size(byte_count: usize) -> Result<(), ValidationError> {
-    ValidationError::check_size("the size of the transaction in bytes", byte_count, MAX_TRANSACTION_BYTES)
+fn check_transaction_size(byte_count: usize, max_bytes: usize) -> Result<(), ValidationError> {
+    ValidationError::check_size("the size of the transaction in bytes", byte_count, max_bytes)
 }
 
 /// The distinct keys of a message. Bit `i` of a mask stands for the key with index `i` in `keys`.
@@ -161,7 +161,7 @@ impl<'a> MessageCompiler<'a> {
         };
         if !has_lookup_tables {
             self.check_account_count()?;
-            return check_transaction_size(self.compute_legacy_size());
+            return check_transaction_size(self.compute_legacy_size(), MAX_TRANSACTION_BYTES);
         }
         let keys = self.keys.get_keys().iter().enumerate();
         let entries: Vec<_> =
@@ -194,7 +194,6 @@ impl<'a> MessageCompiler<'a> {
         intent_key: IntentKey,
         tables: &[LookupTable<'_>],
     ) -> Result<CompiledTransaction, ValidationError> {
-        let keys = self.keys.get_keys();
         self.check_account_count()?;
         let mut static_keys = self.sort_keys();
         let mut lookups = SmallVec::<[_; 2]>::new();
@@ -220,13 +219,9 @@ impl<'a> MessageCompiler<'a> {
         if !tables.is_empty() {
             bytes.push(VERSION_0_PREFIX);
         }
-        let count_readonly = |keys: &[u8]| keys.iter().filter(|index| !self.is_writable(**index)).count() as u8;
-        let (signers, other_keys) = static_keys.split_at(signer_count);
-        bytes.extend([signer_count as u8, count_readonly(signers), count_readonly(other_keys) + 1, static_count]);
-        for key_index in &static_keys {
-            bytes.extend_from_slice(keys[usize::from(*key_index)].as_array());
-        }
-        bytes.extend_from_slice(encode_intent_address(intent_key).as_array());
+        bytes.extend(self.create_header(&static_keys));
+        bytes.push(static_count);
+        self.write_keys(&mut bytes, &static_keys, intent_key);
         let account_keys = message_offset..bytes.len();
         bytes.extend_from_slice(blockhash.as_ref());
 
@@ -245,8 +240,73 @@ impl<'a> MessageCompiler<'a> {
             }
         }
         debug_assert!(!tables.is_empty() || bytes.len() == self.compute_legacy_size());
-        check_transaction_size(bytes.len())?;
+        check_transaction_size(bytes.len(), MAX_TRANSACTION_BYTES)?;
         Ok(CompiledTransaction { bytes, account_keys, instructions })
+    }
+
+    /// Writes a version 1 transaction, with `budget` in its header.
+    pub fn compile_version_1(
+        &self,
+        blockhash: &Hash,
+        intent_key: IntentKey,
+        budget: &ComputeBudget,
+    ) -> Result<CompiledTransaction, ValidationError> {
+        self.check_account_count()?;
+        ValidationError::check_size("the number of signers", self.count_signers(), version_1::MAX_SIGNER_COUNT)?;
+        let (keys, config) = (self.sort_keys(), TransactionConfig::from_budget(budget));
+        let mut message_indexes: MessageIndexes = [0; _];
+        (0..)
+            .zip(&keys)
+            .for_each(|(message_index, &key_index)| message_indexes[usize::from(key_index)] = message_index);
+        let get_message_index = |key_index: &u8| message_indexes[usize::from(*key_index)];
+
+        let mut bytes = take_buffer();
+        bytes.push(VERSION_1_PREFIX);
+        bytes.extend(self.create_header(&keys));
+        bytes.extend(config.get_mask().to_le_bytes());
+        bytes.extend_from_slice(blockhash.as_ref());
+        bytes.extend([self.instructions.len() as u8, keys.len() as u8 + 1]);
+        self.write_keys(&mut bytes, &keys, intent_key);
+        let account_keys = version_1::KEYS_OFFSET..bytes.len();
+        config.write_values(&mut bytes);
+        // The check of the size rejects data whose length does not fit its field.
+        for (instruction, program, accounts) in self.iter_references() {
+            bytes.extend([get_message_index(program), accounts.len() as u8]);
+            bytes.extend((instruction.data.len() as u16).to_le_bytes());
+        }
+        for (instruction, _, accounts) in self.iter_references() {
+            bytes.extend(accounts.iter().map(get_message_index));
+            bytes.extend_from_slice(&instruction.data);
+        }
+        let instructions = account_keys.end..bytes.len();
+        bytes.resize(bytes.len() + self.count_signers() * SIGNATURE_BYTES, 0);
+        check_transaction_size(bytes.len(), MAX_VERSION_1_BYTES)?;
+        Ok(CompiledTransaction { bytes, account_keys, instructions })
+    }
+
+    /// Returns the numbers of signers, of read-only signers and of other read-only keys, the intent address included.
+    fn create_header(&self, static_keys: &[u8]) -> [u8; 3] {
+        let count_readonly = |keys: &[u8]| keys.iter().filter(|index| !self.is_writable(**index)).count() as u8;
+        let (signers, other_keys) = static_keys.split_at(self.count_signers());
+        [signers.len() as u8, count_readonly(signers), count_readonly(other_keys) + 1]
+    }
+
+    fn write_keys(&self, bytes: &mut Vec<u8>, static_keys: &[u8], intent_key: IntentKey) {
+        let keys = self.keys.get_keys();
+        for key_index in static_keys {
+            bytes.extend_from_slice(keys[usize::from(*key_index)].as_array());
+        }
+        bytes.extend_from_slice(encode_intent_address(intent_key).as_array());
+    }
+
+    /// Returns each instruction with the key indexes of its program and of its accounts.
+    fn iter_references(&self) -> impl Iterator<Item = (&Instruction, &u8, &[u8])> {
+        let mut references = &self.references[..];
+        self.instructions.iter().map(move |instruction| {
+            let own_references;
+            (own_references, references) = references.split_at(1 + instruction.accounts.len());
+            (instruction, &own_references[0], &own_references[1..])
+        })
     }
 
     fn is_writable(&self, key_index: u8) -> bool {
@@ -313,13 +373,10 @@ impl<'a> MessageCompiler<'a> {
             bytes.extend(budget.compute_unit_price.to_le_bytes());
         }
 
-        let mut references = &self.references[..];
-        for instruction in self.instructions {
-            let (own_references, later_references) = references.split_at(1 + instruction.accounts.len());
-            references = later_references;
-            bytes.push(get_message_index(&own_references[0]));
-            write_varint(bytes, instruction.accounts.len() as u64);
-            bytes.extend(own_references[1..].iter().map(get_message_index));
+        for (instruction, program, accounts) in self.iter_references() {
+            bytes.push(get_message_index(program));
+            write_varint(bytes, accounts.len() as u64);
+            bytes.extend(accounts.iter().map(get_message_index));
             write_prefixed_bytes(bytes, &instruction.data);
         }
     }

@@ -29,6 +29,14 @@ pub fn compute_fee_lamports(signature_count: u64, compute_unit_limit: u32, compu
         .saturating_add(signature_count.saturating_mul(LAMPORTS_PER_SIGNATURE))
 }
 
+pub(super) fn count_precompile_signatures(program: &Address, data: &[u8]) -> u64 {
+    data.first().filter(|_| SIGNATURE_PROGRAMS.contains(program)).map_or(0, |&count| count.into())
+}
+
+pub(super) fn is_valid_heap_size(byte_count: u32) -> bool {
+    byte_count.is_multiple_of(1024) && (32..=256).contains(&(byte_count / 1024))
+}
+
 /// Returns whether `instruction` sets the compute-unit price or limit.
 pub(crate) fn is_price_or_limit(instruction: &Instruction) -> bool {
     instruction.program_id == COMPUTE_BUDGET_PROGRAM
@@ -52,14 +60,16 @@ pub(super) fn cover_frame_cost(limit: u32) -> u32 {
     limit.max((limit + FRAME_COMPUTE_UNITS).min(11 * FRAME_COMPUTE_UNITS))
 }
 
-/// The values that determine a transaction's fee.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The values that determine a transaction's fee and resources.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ComputeBudget {
     pub compute_unit_limit: u32,
     /// Micro-lamports per compute unit.
     pub compute_unit_price: u64,
     /// The signatures that precompiles verify. Each costs as much as a signature of the transaction.
     pub precompile_signature_count: u64,
+    pub loaded_data_bytes: Option<u32>,
+    pub heap_bytes: Option<u32>,
 }
 
 impl ComputeBudget {
@@ -69,22 +79,21 @@ impl ComputeBudget {
     ) -> Result<Self, ValidationError> {
         let (mut default_limit, mut limit, mut compute_unit_price) = (0u32, None, 0);
         let (mut precompile_signature_count, mut tag_indexes) = (0, [None; 5]);
+        let (mut loaded_data_bytes, mut heap_bytes) = (None, None);
         for (index, (program, account_count, data)) in instructions.enumerate() {
             let reject = |cause| Err(ValidationError::from_invalid_action(format!("instructions[{index}] {cause}")));
             if account_count > MAX_INSTRUCTION_ACCOUNT_COUNT {
                 return reject(format!("has {account_count} accounts; the maximum is {MAX_INSTRUCTION_ACCOUNT_COUNT}"));
             }
             default_limit = default_limit.saturating_add(get_default_compute_units(program));
-            if SIGNATURE_PROGRAMS.contains(program) {
-                precompile_signature_count += data.first().copied().map_or(0, u64::from);
-            }
+            precompile_signature_count += count_precompile_signatures(program, data);
             if *program != COMPUTE_BUDGET_PROGRAM {
                 continue;
             }
             // The ledger ignores bytes after the value.
             let (tag, value) = data.split_first().map_or((0, data), |(tag, value)| (*tag, value));
             match (tag, value.first_chunk().copied().map(u32::from_le_bytes), value.first_chunk()) {
-                (REQUEST_HEAP_FRAME_TAG, Some(size), _) if size % 1024 != 0 || !(32..=256).contains(&(size / 1024)) => {
+                (REQUEST_HEAP_FRAME_TAG, Some(size), _) if !is_valid_heap_size(size) => {
                     return reject(format!(
                         "requests a heap of {size} bytes; expected a multiple of 1024 from 32768 to 262144"
                     ));
@@ -92,7 +101,8 @@ impl ComputeBudget {
                 (SET_LOADED_DATA_SIZE_TAG, Some(0), _) => {
                     return reject("sets the loaded accounts data size limit to 0; expected at least 1".into());
                 }
-                (REQUEST_HEAP_FRAME_TAG | SET_LOADED_DATA_SIZE_TAG, Some(_), _) => {}
+                (REQUEST_HEAP_FRAME_TAG, Some(size), _) => heap_bytes = Some(size),
+                (SET_LOADED_DATA_SIZE_TAG, Some(size), _) => loaded_data_bytes = Some(size),
                 (SET_COMPUTE_UNIT_LIMIT_TAG, Some(units), _) => limit = Some(units),
                 (SET_COMPUTE_UNIT_PRICE_TAG, _, Some(price)) => compute_unit_price = u64::from_le_bytes(*price),
                 _ => {
@@ -105,7 +115,7 @@ impl ComputeBudget {
             }
         }
         let compute_unit_limit = limit.unwrap_or(default_limit).min(MAX_COMPUTE_UNIT_LIMIT);
-        Ok(Self { compute_unit_limit, compute_unit_price, precompile_signature_count })
+        Ok(Self { compute_unit_limit, compute_unit_price, precompile_signature_count, loaded_data_bytes, heap_bytes })
     }
 
     /// Returns the highest price at which the fee is at most `max_fee_lamports`, or zero if there is none.

@@ -1,4 +1,4 @@
-//! Solana's legacy and version 0 wire formats, in both directions.
+//! Solana's legacy, version 0 and version 1 wire formats, in both directions.
 
 pub(crate) mod buffer_pool;
 mod builder;
@@ -11,6 +11,7 @@ pub(crate) mod memo_cost;
 mod parser;
 mod signers;
 mod unsigned_transaction;
+mod version_1;
 
 pub use builder::MessageBuilder;
 pub use compute_budget::{ComputeBudget, MAX_COMPUTE_UNIT_LIMIT, compute_fee_lamports};
@@ -22,8 +23,9 @@ pub use intent_address::{decode_intent_address, encode_intent_address};
 pub(crate) use key_set::KeySet;
 pub use parser::{MessageVersion, ParseError, ParsedInstruction, ParsedLookup, ParsedTransaction, parse_transaction};
 pub use unsigned_transaction::UnsignedTransaction;
+pub use version_1::{MAX_VERSION_1_BYTES, TransactionConfig};
 
-/// The maximum size of a signed transaction.
+/// The maximum size of a signed transaction before version 1.
 pub const MAX_TRANSACTION_BYTES: usize = 1232;
 /// The maximum number of accounts of a transaction, those from lookup tables included.
 pub const MAX_ACCOUNT_COUNT: usize = 64;

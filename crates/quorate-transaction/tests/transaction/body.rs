@@ -32,11 +32,15 @@ fn generate_action() -> impl Strategy<Value = Action> {
 }
 
 fn generate_options() -> impl Strategy<Value = TransactionOptions> {
-    (any::<Option<u32>>(), any::<Option<u64>>(), option::of(generate_address())).prop_map(
-        |(compute_unit_limit, compute_unit_price, fee_payer)| TransactionOptions {
-            compute_unit_limit,
-            compute_unit_price,
-            fee_payer,
+    (any::<[Option<u32>; 2]>(), any::<Option<u64>>(), option::of(generate_address()), option::of(Just(1))).prop_map(
+        |([compute_unit_limit, lifetime_slots], compute_unit_price, fee_payer, transaction_version)| {
+            TransactionOptions {
+                compute_unit_limit,
+                compute_unit_price,
+                fee_payer,
+                lifetime_slots,
+                transaction_version,
+            }
         },
     )
 }
@@ -78,7 +82,7 @@ fn bodies_that_are_not_canonical_are_rejected() {
     let prefix = format!("01{}", "b0".repeat(32));
     assert!(decode_body(&hex::decode(format!("{prefix}100101")).unwrap()).is_ok());
     let suffixes = [
-        ("later format version", "200101"),
+        ("later format version", "900101"),
         ("unknown flag", "180101"),
         ("padded varint", "10018100"),
         ("version above 16 bits", "1001ffff04"),
@@ -104,7 +108,8 @@ fn action_hash_ignores_the_price_and_the_limit_wherever_they_are_set() {
     let (limit, heap) =
         [[2, 0, 0, 1, 0], [1, 0, 0, 1, 0]].map(|data| create_instruction(COMPUTE_BUDGET_PROGRAM, &data)).into();
     let plain = TransactionOptions::default();
-    let priced = TransactionOptions { compute_unit_limit: Some(9), compute_unit_price: Some(700), fee_payer: None };
+    let priced =
+        TransactionOptions { compute_unit_limit: Some(9), compute_unit_price: Some(700), ..Default::default() };
     // The hash of a body without a compute budget is the one that earlier versions have stored.
     let expected = create_request(&wrap_instructions(vec![transfer(1)]), &plain).compute_hashes().1;
     let cases = [

@@ -59,6 +59,7 @@ pub fn list_golden_requests() -> [(&'static str, Action, TransactionOptions); 13
         compute_unit_limit: Some(50_000),
         compute_unit_price: Some(77),
         fee_payer: Some(second_payer),
+        ..defaults
     };
     let transfer = || build_transfer_instruction(get_fee_payer_address(0), RECIPIENTS[0], 2 * MILLION);
     let price = create_instruction(COMPUTE_BUDGET_PROGRAM, &[&[3][..], &MILLION.to_le_bytes()].concat());

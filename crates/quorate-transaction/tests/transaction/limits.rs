@@ -19,7 +19,7 @@ fn find_violation(action: &Action, compute_unit_price: u64) -> Option<RefusalRea
     let options = TransactionOptions {
         compute_unit_limit: is_priced.then_some(1_000_000),
         compute_unit_price: is_priced.then_some(compute_unit_price),
-        fee_payer: None,
+        ..Default::default()
     };
     let error = builder.validate(action, &options).err();
     assert!(error.as_ref().is_none_or(|error| error.class == ErrorClass::Forbidden), "error={error:?}");

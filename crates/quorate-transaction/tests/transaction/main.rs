@@ -21,3 +21,4 @@ mod signing;
 mod spending;
 mod token_amounts;
 mod validation;
+mod version_1;

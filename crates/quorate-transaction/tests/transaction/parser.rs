@@ -2,12 +2,15 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_transaction::{MAX_ACCOUNT_COUNT, MessageVersion, ParseError, parse_transaction};
+use quorate_transaction::{
+    MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MessageVersion, ParseError, TransactionOptions, parse_transaction,
+};
 use solana_message::VersionedMessage;
 use solana_transaction::versioned::VersionedTransaction;
 
 use crate::fixture::*;
 use crate::golden_vectors::list_golden_requests;
+use crate::version_1::VERSION_1;
 
 /// Returns the transaction if Solana would sanitize it and lock its accounts, and it has no trailing bytes.
 fn parse_with_solana(bytes: &[u8]) -> Option<VersionedTransaction> {
@@ -16,7 +19,16 @@ fn parse_with_solana(bytes: &[u8]) -> Option<VersionedTransaction> {
     let lookups = transaction.message.address_table_lookups().unwrap_or_default();
     let loaded_count: usize =
         lookups.iter().map(|lookup| lookup.writable_indexes.len() + lookup.readonly_indexes.len()).sum();
-    let is_valid = !matches!(transaction.message, VersionedMessage::V1(_))
+    // The validator's own parser checks these limits of version 1.
+    let has_valid_heap = match &transaction.message {
+        VersionedMessage::V1(message) => {
+            message.config.heap_size.is_none_or(|size| size % 1024 == 0 && (32..=256).contains(&(size / 1024)))
+        }
+        _ => true,
+    };
+    let is_valid = has_valid_heap
+        && transaction.signatures.len() <= 12
+        && transaction.message.instructions().len() <= MAX_INSTRUCTION_COUNT
         && transaction.message.static_account_keys().len() + loaded_count <= MAX_ACCOUNT_COUNT
         && wincode::serialize(&transaction).unwrap() == bytes;
     is_valid.then_some(transaction)
@@ -24,9 +36,11 @@ fn parse_with_solana(bytes: &[u8]) -> Option<VersionedTransaction> {
 
 fn generate_mutated_transaction() -> impl Strategy<Value = Vec<u8>> {
     let (builder, window) = (create_builder(create_token_limits()), create_window(&[]));
-    let transactions = list_golden_requests()
-        .map(|(_, action, options)| builder.build(&create_request(&action, &options), &window).unwrap().bytes.to_vec());
-    prop_oneof![19 => prop::sample::select(transactions.to_vec()).prop_flat_map(generate_mutation), 1 => vec(any::<u8>(), 0..300)]
+    let transactions = list_golden_requests().map(|(_, action, options)| {
+        let versions = [None, Some(1)].map(|transaction_version| TransactionOptions { transaction_version, ..options });
+        versions.map(|options| builder.build(&create_request(&action, &options), &window).unwrap().bytes.to_vec())
+    });
+    prop_oneof![19 => prop::sample::select(transactions.concat()).prop_flat_map(generate_mutation), 1 => vec(any::<u8>(), 0..300)]
 }
 
 proptest! {
@@ -52,8 +66,10 @@ proptest! {
 
 #[test]
 fn parser_agrees_with_solana_transaction_on_every_header_value() {
-    for lookup_tables in [&[][..], &[LOOKUP_TABLE]] {
-        let built = build_action(&create_transfers(get_fee_payer_address(0), lookup_tables), &[]).unwrap();
+    let (builder, defaults) = (create_builder(create_token_limits()), TransactionOptions::default());
+    for (lookup_tables, options) in [(&[][..], defaults), (&[LOOKUP_TABLE], defaults), (&[], VERSION_1)] {
+        let request = create_request(&create_transfers(get_fee_payer_address(0), lookup_tables), &options);
+        let built = builder.build(&request, &create_window(&[])).unwrap();
         for (offset, value) in (0..70).flat_map(|offset| (0..=u8::MAX).map(move |value| (offset, value))) {
             let mut bytes = built.bytes.to_vec();
             bytes[offset] = value;
@@ -65,6 +81,9 @@ fn parser_agrees_with_solana_transaction_on_every_header_value() {
 
 #[test]
 fn size_and_version_errors_name_the_value() {
-    assert_eq!(parse_transaction(&[0; 1_233]).unwrap_err(), ParseError::TooLarge(1_233));
-    assert_eq!(parse_transaction(&[0x81; 100]).unwrap_err(), ParseError::UnsupportedVersion(1));
+    for (prefix, max_bytes) in [(0, 1_232), (0x81, 4_096)] {
+        let expected = ParseError::TooLarge { byte_count: max_bytes + 1, max_bytes };
+        assert_eq!(parse_transaction(&vec![prefix; max_bytes + 1]).unwrap_err(), expected);
+    }
+    assert_eq!(parse_transaction(&[0x82; 100]).unwrap_err(), ParseError::UnsupportedVersion(2));
 }

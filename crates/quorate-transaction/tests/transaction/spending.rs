@@ -49,7 +49,7 @@ fn charge_has_the_amounts_of_the_caps_of_the_cluster_and_the_token_in_the_period
         create_burn(Address::new_from_array([2; 32]), u64::MAX),
     ]);
     let options =
-        TransactionOptions { compute_unit_limit: Some(100_000), compute_unit_price: Some(1_000), fee_payer: None };
+        TransactionOptions { compute_unit_limit: Some(100_000), compute_unit_price: Some(1_000), ..Default::default() };
     let window = SlotWindow::from_snapshot(&Snapshot { time_ms: 179_999, ..create_snapshot(&[]) });
     let build = |limits, token| {
         create_builder(limits).build(&Request { token, ..create_request(&action, &options) }, &window).unwrap()

@@ -155,10 +155,14 @@ impl TestCluster {
         }
     }
 
-    pub async fn call_ledger(&self, method: &str, parameters: Value) -> Value {
+    /// Returns the whole response, with its result or its error.
+    pub async fn request_ledger(&self, method: &str, parameters: Value) -> Value {
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters});
-        let (_, response) =
-            self.send_request(self.http_client.post(&self.description.ledger.rpc_url).json(&request)).await;
+        self.send_request(self.http_client.post(&self.description.ledger.rpc_url).json(&request)).await.1
+    }
+
+    pub async fn call_ledger(&self, method: &str, parameters: Value) -> Value {
+        let response = self.request_ledger(method, parameters).await;
         assert_eq!(response["error"], Value::Null, "{method}");
         response["result"].clone()
     }

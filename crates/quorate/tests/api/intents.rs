@@ -7,7 +7,8 @@ use futures::future::join_all;
 use quorate_api::{Intent, IntentStatus, format_signature};
 use quorate_cluster::FaultKind;
 use quorate_simulated_ledger::market::AccountClass;
-use quorate_transaction::Action;
+use quorate_transaction::programs::MEMO_PROGRAM;
+use quorate_transaction::{Action, Instruction, TransactionOptions};
 use quorate_types::IntentKey;
 use serde_json::{Value, json};
 
@@ -145,4 +146,26 @@ async fn stopped_executor_without_a_quorum_gives_no_error_for_an_id_that_landed(
     let (status, body) = cluster.post_intent(0, &intent, 0).await;
     assert!(body["status"] == "submitted" || body["reason"] == "no_quorum", "status={status}: {body}");
     assert_eq!(cluster.post_intent(0, &create_intent("unused", 1), 0).await.1["error"]["code"], "stopped");
+}
+
+#[tokio::test]
+async fn largest_version_1_transaction_lands_and_needs_a_reader_of_its_version() {
+    let cluster = TestCluster::start().await;
+    // The header, the signature, three keys and one instruction's header take 222 bytes.
+    let memo = Instruction::new_with_bytes(MEMO_PROGRAM, &[b'a'; 4096 - 222], Vec::new());
+    let intent = Intent {
+        action: Action::Instructions { instructions: vec![memo], lookup_tables: Vec::new() },
+        options: TransactionOptions { transaction_version: Some(1), ..TransactionOptions::default() },
+        ..create_intent("large", 1)
+    };
+    let answer = cluster.submit(0, &intent).await;
+    assert_eq!(cluster.list_sent_signatures("large"), [get_signature(&answer)]);
+    wait_until(async || cluster.call_ledger("getSlot", json!([])).await.as_u64() >= answer["slot"].as_u64()).await;
+    let create_parameters = |version: u8| json!([answer["slot"], {"maxSupportedTransactionVersion": version}]);
+    let block = cluster.call_ledger("getBlock", create_parameters(1)).await;
+    let is_own = |entry: &&Value| entry["transaction"]["signatures"][0] == answer["signature"];
+    let landed = block["transactions"].as_array().unwrap().iter().find(is_own).unwrap();
+    assert_eq!((&landed["version"], &landed["meta"]["fee"]), (&json!(1), &answer["fee_lamports"]));
+    assert_eq!(landed["transaction"]["message"]["transactionConfig"]["loadedAccountsDataSizeLimit"], 64 << 20);
+    assert_eq!(cluster.request_ledger("getBlock", create_parameters(0)).await["error"]["code"], -32015);
 }

@@ -3,17 +3,18 @@
 import asyncio
 import contextlib
 import copy
+import dataclasses
 import itertools
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Any, Self
 
 from solders.pubkey import Pubkey
 
-from .answers import Answer, FinalAnswer
+from .answers import Answer, FinalAnswer, Refused
 from .discovery import Discovery
 from .driver import Driver, get_time_ms
-from .encoding import check_type, check_unsigned, encode_read, encode_settle, encode_submit, parse_intent_id
-from .errors import QuorateError, RejectedError
+from .encoding import check_list, check_type, check_unsigned, encode_read, encode_settle, encode_submit, parse_intent_id
+from .errors import QuorateError, RejectedError, create_field_error
 from .intent import Intent
 from .options import ClientOptions, find_name_index
 from .routing.call import Call, Kind
@@ -86,6 +87,24 @@ class Client:
         except RejectedError as error:
             future.set_exception(error)
         return future
+
+    async def submit_price_ladder(
+        self, intent: Intent, prices: Sequence[int], *, on_provisional: Callable[[Provisional], object] | None = None
+    ) -> FinalAnswer:
+        """Submits `intent` with each of `prices` in turn, under the ids `ID/0`, `ID/1` and so on.
+
+        It goes on only after the refusal `ledger_timeout`, and returns the last answer. After an error, the same call
+        resumes the ladder.
+        """
+        if not (prices := list(check_list("prices", prices))):
+            raise create_field_error("prices", prices, "at least one price")
+        intent_id = check_type("intent_id", intent.intent_id, str)
+        for index, price in enumerate(prices):
+            attempt = dataclasses.replace(intent, intent_id=f"{intent_id}/{index}", compute_unit_price=price)
+            answer = await self.submit(attempt, on_provisional=on_provisional)
+            if answer != Refused("ledger_timeout"):
+                break
+        return answer
 
     async def settle(self, intent_id: str) -> FinalAnswer:
         """Returns the final answer for an id without starting it. Call it after a crash, or after `InDoubtError`.

@@ -66,6 +66,10 @@ def encode_submit(tag: int, intent: Intent, triggered_at_ms: int, default_pin_sl
         content += encode_field(keys["fee_payer"], encode_address("fee_payer", intent.fee_payer))
     if intent.min_solana_slot is not None:
         content += encode_unsigned(keys, "min_solana_slot", intent.min_solana_slot, 64)
+    if intent.lifetime_slots is not None:
+        content += encode_unsigned(keys, "lifetime_slots", intent.lifetime_slots, 32)
+    if intent.transaction_version is not None:
+        content += encode_unsigned(keys, "transaction_version", intent.transaction_version, 32)
     if intent.label is not None:
         content += encode_text(keys, "label", intent.label, MAX_LABEL_BYTES)
     if intent.priority is not None:

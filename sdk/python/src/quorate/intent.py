@@ -78,6 +78,10 @@ class Intent:
     """The pin is a block at or after this Solana slot. It excludes a named pin."""
     priority: Literal["high", "normal", "low"] | None = None
     """At most the token's `max_priority`. Defaults to "normal", or to a lower `max_priority`."""
+    lifetime_slots: int | None = None
+    """The transaction expires this many slots after its pin. Defaults to the cluster's value, which is the maximum."""
+    transaction_version: Literal[1] | None = None
+    """1 selects Solana's version 1 format, of up to 4,096 bytes and without lookup tables."""
 
 
 def compute_intent_key(intent_id: str) -> str:

@@ -78,7 +78,7 @@ fn parse_submission(bytes: &[u8], time: ArrivalTime, sender_index: u8) -> (Arriv
     };
     let transaction = match parse_transaction(bytes) {
         Ok(transaction) => transaction,
-        Err(ParseError::TooLarge(_)) => {
+        Err(ParseError::TooLarge { .. }) => {
             return (Arrival { verdict: Verdict::Rejected(RejectionCause::TooLarge), ..arrival }, None);
         }
         Err(_) => return (arrival, None),

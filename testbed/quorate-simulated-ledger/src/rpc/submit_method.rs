@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_ledger::{RejectionCause, Verdict, get_unix_time_ns};
-use quorate_transaction::{MAX_TRANSACTION_BYTES, parse_transaction};
+use quorate_transaction::{MAX_TRANSACTION_BYTES, MAX_VERSION_1_BYTES, parse_transaction};
 use serde_json::json;
 use tokio::sync::oneshot;
 
@@ -14,8 +14,8 @@ use crate::ledger::LedgerView;
 use crate::pipeline::{Batch, BatchSender, ReplyTarget};
 use crate::store::RPC_SENDER_INDEX;
 
-/// The base58 length of the largest transaction. Decoding base58 takes quadratic time.
-const MAX_ENCODED_LENGTH: usize = 1683;
+/// The base58 length of the largest transaction before version 1. Decoding base58 takes quadratic time.
+const MAX_BASE58_LENGTH: usize = 1683;
 
 pub async fn send_transaction(view: &LedgerView, batch_sender: &BatchSender, parameters: &Parameters) -> RpcResult {
     let arrived_at_ns = get_unix_time_ns();
@@ -58,9 +58,13 @@ pub async fn send_transaction(view: &LedgerView, batch_sender: &BatchSender, par
 }
 
 fn decode_transaction(text: &str, encoding: Encoding) -> Result<Vec<u8>, RpcError> {
-    if text.len() > MAX_ENCODED_LENGTH {
+    let (max_length, max_bytes) = match encoding {
+        Encoding::Base64 => (MAX_VERSION_1_BYTES.div_ceil(3) * 4, MAX_VERSION_1_BYTES),
+        _ => (MAX_BASE58_LENGTH, MAX_TRANSACTION_BYTES),
+    };
+    if text.len() > max_length {
         return Err(RpcError::from_invalid_parameter(format_args!(
-            "transaction too large: {} bytes (max: encoded/raw {MAX_ENCODED_LENGTH}/{MAX_TRANSACTION_BYTES})",
+            "transaction too large: {} bytes (max: encoded/raw {max_length}/{max_bytes})",
             text.len()
         )));
     }

@@ -72,9 +72,16 @@ pub fn format_execution_status(error: Option<&Value>) -> Value {
 pub fn format_transaction(view: &LedgerView, bytes: &[u8], slot: Slot, options: &Options) -> Result<Value, RpcError> {
     let market = &*view.market;
     let transaction = &parse_transaction(bytes).map_err(anyhow::Error::from)?;
-    if transaction.version == MessageVersion::V0 && options.max_supported_transaction_version.is_none() {
-        let message = "Transaction version (0) is not supported by the requesting client. Please try the request again \
-                       with the following configuration parameter: \"maxSupportedTransactionVersion\": 0";
+    let version_number = match transaction.version {
+        MessageVersion::Legacy => None,
+        MessageVersion::V0 => Some(0),
+        MessageVersion::V1(_) => Some(1),
+    };
+    if let Some(number) = version_number.filter(|_| version_number > options.max_supported_transaction_version) {
+        let message = format!(
+            "Transaction version ({number}) is not supported by the requesting client. Please try the request again \
+             with the following configuration parameter: \"maxSupportedTransactionVersion\": {number}"
+        );
         return Err(RpcError::new(error::UNSUPPORTED_TRANSACTION_VERSION, message));
     }
     let loaded = LoadedAddresses::load(market, transaction, slot);
@@ -118,7 +125,7 @@ pub fn format_transaction(view: &LedgerView, bytes: &[u8], slot: Slot, options: 
         },
     });
     if options.max_supported_transaction_version.is_some() {
-        result["version"] = if transaction.version == MessageVersion::V0 { json!(0) } else { json!("legacy") };
+        result["version"] = version_number.map_or(json!("legacy"), Value::from);
     }
     Ok(result)
 }
@@ -172,6 +179,14 @@ fn format_message(transaction: &ParsedTransaction<'_>, account_keys: Value, inst
             })
         });
         message["addressTableLookups"] = lookups.collect();
+    }
+    if let MessageVersion::V1(config) = transaction.version {
+        message["transactionConfig"] = json!({
+            "priorityFee": config.priority_fee_lamports,
+            "computeUnitLimit": config.compute_unit_limit,
+            "loadedAccountsDataSizeLimit": config.loaded_data_bytes,
+            "heapSize": config.heap_bytes,
+        });
     }
     message
 }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::{Buf, BufMut};
 use quorate_ledger::wire::take_slice;
-use quorate_transaction::MAX_TRANSACTION_BYTES;
+use quorate_transaction::MAX_VERSION_1_BYTES;
 use quorate_types::Digest;
 
 const DIRECTORY_NAME: &str = "bodies";
@@ -24,7 +24,7 @@ pub const MIN_BODY_LIMIT_BYTES: u64 = 4 << 20;
 const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 /// The uncompressed size at which a chunk is full.
 const CHUNK_BYTES: usize = 256 << 10;
-const MAX_CHUNK_BYTES: usize = CHUNK_BYTES + 2 + MAX_TRANSACTION_BYTES;
+const MAX_CHUNK_BYTES: usize = CHUNK_BYTES + 2 + MAX_VERSION_1_BYTES;
 /// One thread compresses about 400,000 bodies per second, and waits for the disk in between.
 const PARALLEL_CHUNK_COUNT: usize = 4;
 const HEADER_BYTES: usize = 16;

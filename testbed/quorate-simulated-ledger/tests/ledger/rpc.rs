@@ -137,7 +137,7 @@ fn version_0_transaction_is_rendered_with_its_loaded_addresses() {
         TransactionBuilder::new(vec![create_fee_payer()], 150, 150, get_testbed_limits(), StrategyRegistry::default());
     let (builder, window) = (builder.unwrap(), SlotWindow::from_snapshot(&market.get_snapshot(INITIAL_SLOT)));
     let options =
-        TransactionOptions { compute_unit_limit: Some(400_000), compute_unit_price: Some(1000), fee_payer: None };
+        TransactionOptions { compute_unit_limit: Some(400_000), compute_unit_price: Some(1000), ..Default::default() };
     let mut instruction =
         build_transfer_instruction(create_fee_payer().get_address(), Address::new_from_array([9; 32]), 1);
     instruction.accounts.push(AccountMeta::new_readonly(ASSET_REGISTRY, false));

@@ -247,7 +247,8 @@ impl Generator {
         for (_, step) in &mut scenario.steps {
             if let Step::Fire(trigger) = step {
                 trigger.token = Some(choose(&mut self.random, &[capped, capped, other]));
-                trigger.compute_unit_price = NonZeroU8::new(choose(&mut self.random, &[0, 0, 1, 2]));
+                trigger.compute_unit_price =
+                    NonZeroU8::new(choose(&mut self.random, &[0, 0, 1, crate::transaction::SHORT_LIFETIME_PRICE]));
             }
         }
         let load = if self.random.random_bool(0.5) { self.add_capped_load(scenario, capped) } else { 0 };

@@ -1,8 +1,10 @@
 //! The guarantees hold on a chain with skipped slots, forks, delayed finality and failures, and its checks can fail.
 
+use std::num::NonZeroU8;
+
 use quorate_simulator::checkers::{Guarantee, check_history};
-use quorate_simulator::{ChainSettings, FaultKind, MS, RunReport, Scenario, Settings, Trigger};
-use quorate_types::Answer;
+use quorate_simulator::{ChainSettings, FaultKind, MS, RunReport, SHORT_LIFETIME_PRICE, Scenario, Settings, Trigger};
+use quorate_types::{Answer, OutcomeStatus, RefusalReason};
 
 use crate::fixture::*;
 
@@ -108,6 +110,33 @@ fn known_issue_intent_is_refused_if_its_window_ends_during_a_fork() {
     let history = run_chain(chain).history;
     let mut abandoned = history.ledger.abandoned.iter();
     assert!(abandoned.all(|lost| history.iter_landings(lost.transaction.key).count() > 0), "a fork has cost an intent");
+}
+
+#[test]
+fn short_lifetime_shortens_the_wait_for_a_refusal() {
+    let [full_slot_count, short_slot_count] = [0, SHORT_LIFETIME_PRICE].map(|price| {
+        let chain = ChainSettings {
+            skip_fraction: 0.0,
+            fork_fraction: 0.0,
+            finality_block_count: 0,
+            queued_fraction: 0.0,
+            ..CHAIN
+        };
+        let mut world =
+            start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 32, ..create_settings() });
+        let fault = world
+            .apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets(ALL));
+        let call = world.fire_trigger(&Trigger { compute_unit_price: NonZeroU8::new(price), ..create_trigger(A) });
+        let outcome = await_outcome(&mut world, call);
+        assert_eq!(outcome.status, OutcomeStatus::Refused { reason: RefusalReason::LedgerTimeout });
+        world.undo_fault(fault);
+        finish_run(&mut world);
+        outcome.slot - outcome.pinned_slot.unwrap()
+    });
+    assert!(
+        (32..36).contains(&full_slot_count) && (16..20).contains(&short_slot_count),
+        "{full_slot_count}, {short_slot_count}"
+    );
 }
 
 #[test]

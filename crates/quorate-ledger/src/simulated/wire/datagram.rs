@@ -2,7 +2,7 @@
 //!
 //! | kind | fields after the kind (bytes) |
 //! | --- | --- |
-//! | 1 submission | sender index (1), tag (16), length (2), transaction, zeros up to its size limit, send time (4) |
+//! | 1 submission | sender index (1), tag (16), length (2), transaction or fragment, zeros up to its size limit, send time (4) |
 //! | 3 ping | nonce (8), sender's time (8), zeros (16), so that the pong is no larger |
 //! | 4 pong | the ping's nonce and time (16), newest slot (8), ledger's Unix time in nanoseconds (8) |
 //! | 5 probe | nonce (8), zeros up to [`SUBMISSION_BYTES`] |

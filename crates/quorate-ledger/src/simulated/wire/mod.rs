@@ -2,6 +2,7 @@
 
 mod datagram;
 mod feed;
+mod fragments;
 mod hello;
 mod record;
 mod verdict;
@@ -12,6 +13,7 @@ pub use datagram::{
     Datagram, MAX_RECEIPT_COUNT, Ping, Receipt, SUBMISSION_BYTES, get_part_bytes, measure_send_stall_us, set_send_time,
 };
 pub use feed::{FRAME_HEADER_BYTES, FeedFrame, MAX_FRAME_BYTES, get_frame_length, read_frame, read_frame_bytes};
+pub use fragments::{FragmentAssembler, count_fragments, split_transaction};
 pub use hello::Hello;
 pub use record::{decode_record, encode_record};
 pub use verdict::{RejectionCause, Verdict};

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from quorate.v1 import preview_pb2 as quorate_dot_v1_dot_preview__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quorate/v1/intent.proto\x12\nquorate.v1\x1a\x18quorate/v1/preview.proto\"\xf6\x04\n\x06Intent\x12\x11\n\tintent_id\x18\x01 \x01(\t\x12\x1c\n\x0ftriggered_at_ms\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x16\n\twindow_ms\x18\x03 \x01(\rH\x02\x88\x01\x01\x12\x18\n\x0bpinned_slot\x18\x04 \x01(\x04H\x03\x88\x01\x01\x12.\n\x0bliquidation\x18\x05 \x01(\x0b\x32\x17.quorate.v1.LiquidationH\x00\x12*\n\trebalance\x18\x06 \x01(\x0b\x32\x15.quorate.v1.RebalanceH\x00\x12\x30\n\x0cinstructions\x18\x07 \x01(\x0b\x32\x18.quorate.v1.InstructionsH\x00\x12$\n\x06\x63ustom\x18\x08 \x01(\x0b\x32\x12.quorate.v1.CustomH\x00\x12\x1f\n\x12\x63ompute_unit_limit\x18\t \x01(\rH\x04\x88\x01\x01\x12\x1f\n\x12\x63ompute_unit_price\x18\n \x01(\x04H\x05\x88\x01\x01\x12\x16\n\tfee_payer\x18\x0b \x01(\x0cH\x06\x88\x01\x01\x12\x0f\n\x07\x64ry_run\x18\x0c \x01(\x08\x12\x12\n\x05label\x18\r \x01(\tH\x07\x88\x01\x01\x12\x1c\n\x0fmin_solana_slot\x18\x0e \x01(\x04H\x08\x88\x01\x01\x12\x15\n\x08priority\x18\x0f \x01(\tH\t\x88\x01\x01\x42\x08\n\x06\x61\x63tionB\x12\n\x10_triggered_at_msB\x0c\n\n_window_msB\x0e\n\x0c_pinned_slotB\x15\n\x13_compute_unit_limitB\x15\n\x13_compute_unit_priceB\x0c\n\n_fee_payerB\x08\n\x06_labelB\x12\n\x10_min_solana_slotB\x0b\n\t_priority\"A\n\x0bLiquidation\x12\x10\n\x08position\x18\x01 \x01(\x0c\x12\x14\n\x07version\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_version\"r\n\tRebalance\x12\x11\n\tportfolio\x18\x01 \x01(\x0c\x12\x30\n\x0etarget_weights\x18\x02 \x03(\x0b\x32\x18.quorate.v1.TargetWeight\x12\x14\n\x07version\x18\x03 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_version\"0\n\x0cTargetWeight\x12\x0c\n\x04mint\x18\x01 \x01(\x0c\x12\x12\n\nweight_bps\x18\x02 \x01(\r\"T\n\x0cInstructions\x12-\n\x0cinstructions\x18\x01 \x03(\x0b\x32\x17.quorate.v1.Instruction\x12\x15\n\rlookup_tables\x18\x02 \x03(\x0c\"Z\n\x0bInstruction\x12\x12\n\nprogram_id\x18\x01 \x01(\x0c\x12)\n\x08\x61\x63\x63ounts\x18\x02 \x03(\x0b\x32\x17.quorate.v1.AccountMeta\x12\x0c\n\x04\x64\x61ta\x18\x03 \x01(\x0c\"E\n\x0b\x41\x63\x63ountMeta\x12\x0e\n\x06pubkey\x18\x01 \x01(\x0c\x12\x11\n\tis_signer\x18\x02 \x01(\x08\x12\x13\n\x0bis_writable\x18\x03 \x01(\x08\"c\n\x06\x43ustom\x12\x10\n\x08strategy\x18\x01 \x01(\t\x12\x14\n\x07version\x18\x02 \x01(\rH\x00\x88\x01\x01\x12\x11\n\taddresses\x18\x03 \x03(\x0c\x12\x12\n\nparameters\x18\x04 \x01(\x0c\x42\n\n\x08_version\"\xc0\x01\n\x0cIntentAnswer\x12*\n\tsubmitted\x18\x01 \x01(\x0b\x32\x15.quorate.v1.SubmittedH\x00\x12&\n\x07refused\x18\x02 \x01(\x0b\x32\x13.quorate.v1.RefusedH\x00\x12&\n\x07pending\x18\x03 \x01(\x0b\x32\x13.quorate.v1.PendingH\x00\x12*\n\tcertified\x18\x04 \x01(\x0b\x32\x15.quorate.v1.CertifiedH\x00\x42\x08\n\x06status\"\xaa\x02\n\tSubmitted\x12\x11\n\tsignature\x18\x01 \x01(\x0c\x12\x18\n\x0bpinned_slot\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0c\n\x04slot\x18\x03 \x01(\x04\x12\x12\n\nvoter_mask\x18\x04 \x01(\r\x12\x15\n\x08\x63onflict\x18\x05 \x01(\x08H\x01\x88\x01\x01\x12\x12\n\nhas_failed\x18\x06 \x01(\x08\x12\x1c\n\x0f\x65xecution_error\x18\x07 \x01(\tH\x02\x88\x01\x01\x12\x19\n\x0c\x66\x65\x65_lamports\x18\x08 \x01(\x04H\x03\x88\x01\x01\x12\x18\n\x0bsolana_slot\x18\t \x01(\x04H\x04\x88\x01\x01\x42\x0e\n\x0c_pinned_slotB\x0b\n\t_conflictB\x12\n\x10_execution_errorB\x0f\n\r_fee_lamportsB\x0e\n\x0c_solana_slot\"9\n\x07Refused\x12\x0e\n\x06reason\x18\x01 \x01(\t\x12\x13\n\x06\x64\x65tail\x18\x02 \x01(\tH\x00\x88\x01\x01\x42\t\n\x07_detail\"\x19\n\x07Pending\x12\x0e\n\x06reason\x18\x01 \x01(\t\"t\n\tCertified\x12\x13\n\x0bpinned_slot\x18\x01 \x01(\x04\x12\x12\n\nvoter_mask\x18\x02 \x01(\r\x12/\n\nsimulation\x18\x03 \x01(\x0b\x32\x16.quorate.v1.SimulationH\x00\x88\x01\x01\x42\r\n\x0b_simulation\";\n\x05\x45rror\x12\x13\n\x0bhttp_status\x18\x01 \x01(\r\x12\x0c\n\x04\x63ode\x18\x02 \x01(\t\x12\x0f\n\x07message\x18\x03 \x01(\tb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quorate/v1/intent.proto\x12\nquorate.v1\x1a\x18quorate/v1/preview.proto\"\xe0\x05\n\x06Intent\x12\x11\n\tintent_id\x18\x01 \x01(\t\x12\x1c\n\x0ftriggered_at_ms\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x16\n\twindow_ms\x18\x03 \x01(\rH\x02\x88\x01\x01\x12\x18\n\x0bpinned_slot\x18\x04 \x01(\x04H\x03\x88\x01\x01\x12.\n\x0bliquidation\x18\x05 \x01(\x0b\x32\x17.quorate.v1.LiquidationH\x00\x12*\n\trebalance\x18\x06 \x01(\x0b\x32\x15.quorate.v1.RebalanceH\x00\x12\x30\n\x0cinstructions\x18\x07 \x01(\x0b\x32\x18.quorate.v1.InstructionsH\x00\x12$\n\x06\x63ustom\x18\x08 \x01(\x0b\x32\x12.quorate.v1.CustomH\x00\x12\x1f\n\x12\x63ompute_unit_limit\x18\t \x01(\rH\x04\x88\x01\x01\x12\x1f\n\x12\x63ompute_unit_price\x18\n \x01(\x04H\x05\x88\x01\x01\x12\x16\n\tfee_payer\x18\x0b \x01(\x0cH\x06\x88\x01\x01\x12\x0f\n\x07\x64ry_run\x18\x0c \x01(\x08\x12\x12\n\x05label\x18\r \x01(\tH\x07\x88\x01\x01\x12\x1c\n\x0fmin_solana_slot\x18\x0e \x01(\x04H\x08\x88\x01\x01\x12\x15\n\x08priority\x18\x0f \x01(\tH\t\x88\x01\x01\x12\x1b\n\x0elifetime_slots\x18\x10 \x01(\rH\n\x88\x01\x01\x12 \n\x13transaction_version\x18\x11 \x01(\rH\x0b\x88\x01\x01\x42\x08\n\x06\x61\x63tionB\x12\n\x10_triggered_at_msB\x0c\n\n_window_msB\x0e\n\x0c_pinned_slotB\x15\n\x13_compute_unit_limitB\x15\n\x13_compute_unit_priceB\x0c\n\n_fee_payerB\x08\n\x06_labelB\x12\n\x10_min_solana_slotB\x0b\n\t_priorityB\x11\n\x0f_lifetime_slotsB\x16\n\x14_transaction_version\"A\n\x0bLiquidation\x12\x10\n\x08position\x18\x01 \x01(\x0c\x12\x14\n\x07version\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_version\"r\n\tRebalance\x12\x11\n\tportfolio\x18\x01 \x01(\x0c\x12\x30\n\x0etarget_weights\x18\x02 \x03(\x0b\x32\x18.quorate.v1.TargetWeight\x12\x14\n\x07version\x18\x03 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_version\"0\n\x0cTargetWeight\x12\x0c\n\x04mint\x18\x01 \x01(\x0c\x12\x12\n\nweight_bps\x18\x02 \x01(\r\"T\n\x0cInstructions\x12-\n\x0cinstructions\x18\x01 \x03(\x0b\x32\x17.quorate.v1.Instruction\x12\x15\n\rlookup_tables\x18\x02 \x03(\x0c\"Z\n\x0bInstruction\x12\x12\n\nprogram_id\x18\x01 \x01(\x0c\x12)\n\x08\x61\x63\x63ounts\x18\x02 \x03(\x0b\x32\x17.quorate.v1.AccountMeta\x12\x0c\n\x04\x64\x61ta\x18\x03 \x01(\x0c\"E\n\x0b\x41\x63\x63ountMeta\x12\x0e\n\x06pubkey\x18\x01 \x01(\x0c\x12\x11\n\tis_signer\x18\x02 \x01(\x08\x12\x13\n\x0bis_writable\x18\x03 \x01(\x08\"c\n\x06\x43ustom\x12\x10\n\x08strategy\x18\x01 \x01(\t\x12\x14\n\x07version\x18\x02 \x01(\rH\x00\x88\x01\x01\x12\x11\n\taddresses\x18\x03 \x03(\x0c\x12\x12\n\nparameters\x18\x04 \x01(\x0c\x42\n\n\x08_version\"\xc0\x01\n\x0cIntentAnswer\x12*\n\tsubmitted\x18\x01 \x01(\x0b\x32\x15.quorate.v1.SubmittedH\x00\x12&\n\x07refused\x18\x02 \x01(\x0b\x32\x13.quorate.v1.RefusedH\x00\x12&\n\x07pending\x18\x03 \x01(\x0b\x32\x13.quorate.v1.PendingH\x00\x12*\n\tcertified\x18\x04 \x01(\x0b\x32\x15.quorate.v1.CertifiedH\x00\x42\x08\n\x06status\"\xaa\x02\n\tSubmitted\x12\x11\n\tsignature\x18\x01 \x01(\x0c\x12\x18\n\x0bpinned_slot\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0c\n\x04slot\x18\x03 \x01(\x04\x12\x12\n\nvoter_mask\x18\x04 \x01(\r\x12\x15\n\x08\x63onflict\x18\x05 \x01(\x08H\x01\x88\x01\x01\x12\x12\n\nhas_failed\x18\x06 \x01(\x08\x12\x1c\n\x0f\x65xecution_error\x18\x07 \x01(\tH\x02\x88\x01\x01\x12\x19\n\x0c\x66\x65\x65_lamports\x18\x08 \x01(\x04H\x03\x88\x01\x01\x12\x18\n\x0bsolana_slot\x18\t \x01(\x04H\x04\x88\x01\x01\x42\x0e\n\x0c_pinned_slotB\x0b\n\t_conflictB\x12\n\x10_execution_errorB\x0f\n\r_fee_lamportsB\x0e\n\x0c_solana_slot\"9\n\x07Refused\x12\x0e\n\x06reason\x18\x01 \x01(\t\x12\x13\n\x06\x64\x65tail\x18\x02 \x01(\tH\x00\x88\x01\x01\x42\t\n\x07_detail\"\x19\n\x07Pending\x12\x0e\n\x06reason\x18\x01 \x01(\t\"t\n\tCertified\x12\x13\n\x0bpinned_slot\x18\x01 \x01(\x04\x12\x12\n\nvoter_mask\x18\x02 \x01(\r\x12/\n\nsimulation\x18\x03 \x01(\x0b\x32\x16.quorate.v1.SimulationH\x00\x88\x01\x01\x42\r\n\x0b_simulation\";\n\x05\x45rror\x12\x13\n\x0bhttp_status\x18\x01 \x01(\r\x12\x0c\n\x04\x63ode\x18\x02 \x01(\t\x12\x0f\n\x07message\x18\x03 \x01(\tb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,31 +33,31 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorate.v1.intent_pb2', _gl
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_INTENT']._serialized_start=66
-  _globals['_INTENT']._serialized_end=696
-  _globals['_LIQUIDATION']._serialized_start=698
-  _globals['_LIQUIDATION']._serialized_end=763
-  _globals['_REBALANCE']._serialized_start=765
-  _globals['_REBALANCE']._serialized_end=879
-  _globals['_TARGETWEIGHT']._serialized_start=881
-  _globals['_TARGETWEIGHT']._serialized_end=929
-  _globals['_INSTRUCTIONS']._serialized_start=931
-  _globals['_INSTRUCTIONS']._serialized_end=1015
-  _globals['_INSTRUCTION']._serialized_start=1017
-  _globals['_INSTRUCTION']._serialized_end=1107
-  _globals['_ACCOUNTMETA']._serialized_start=1109
-  _globals['_ACCOUNTMETA']._serialized_end=1178
-  _globals['_CUSTOM']._serialized_start=1180
-  _globals['_CUSTOM']._serialized_end=1279
-  _globals['_INTENTANSWER']._serialized_start=1282
-  _globals['_INTENTANSWER']._serialized_end=1474
-  _globals['_SUBMITTED']._serialized_start=1477
-  _globals['_SUBMITTED']._serialized_end=1775
-  _globals['_REFUSED']._serialized_start=1777
-  _globals['_REFUSED']._serialized_end=1834
-  _globals['_PENDING']._serialized_start=1836
-  _globals['_PENDING']._serialized_end=1861
-  _globals['_CERTIFIED']._serialized_start=1863
-  _globals['_CERTIFIED']._serialized_end=1979
-  _globals['_ERROR']._serialized_start=1981
-  _globals['_ERROR']._serialized_end=2040
+  _globals['_INTENT']._serialized_end=802
+  _globals['_LIQUIDATION']._serialized_start=804
+  _globals['_LIQUIDATION']._serialized_end=869
+  _globals['_REBALANCE']._serialized_start=871
+  _globals['_REBALANCE']._serialized_end=985
+  _globals['_TARGETWEIGHT']._serialized_start=987
+  _globals['_TARGETWEIGHT']._serialized_end=1035
+  _globals['_INSTRUCTIONS']._serialized_start=1037
+  _globals['_INSTRUCTIONS']._serialized_end=1121
+  _globals['_INSTRUCTION']._serialized_start=1123
+  _globals['_INSTRUCTION']._serialized_end=1213
+  _globals['_ACCOUNTMETA']._serialized_start=1215
+  _globals['_ACCOUNTMETA']._serialized_end=1284
+  _globals['_CUSTOM']._serialized_start=1286
+  _globals['_CUSTOM']._serialized_end=1385
+  _globals['_INTENTANSWER']._serialized_start=1388
+  _globals['_INTENTANSWER']._serialized_end=1580
+  _globals['_SUBMITTED']._serialized_start=1583
+  _globals['_SUBMITTED']._serialized_end=1881
+  _globals['_REFUSED']._serialized_start=1883
+  _globals['_REFUSED']._serialized_end=1940
+  _globals['_PENDING']._serialized_start=1942
+  _globals['_PENDING']._serialized_end=1967
+  _globals['_CERTIFIED']._serialized_start=1969
+  _globals['_CERTIFIED']._serialized_end=2085
+  _globals['_ERROR']._serialized_start=2087
+  _globals['_ERROR']._serialized_end=2146
 # @@protoc_insertion_point(module_scope)

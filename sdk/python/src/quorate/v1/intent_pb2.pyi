@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Intent(_message.Message):
-    __slots__ = ("intent_id", "triggered_at_ms", "window_ms", "pinned_slot", "liquidation", "rebalance", "instructions", "custom", "compute_unit_limit", "compute_unit_price", "fee_payer", "dry_run", "label", "min_solana_slot", "priority")
+    __slots__ = ("intent_id", "triggered_at_ms", "window_ms", "pinned_slot", "liquidation", "rebalance", "instructions", "custom", "compute_unit_limit", "compute_unit_price", "fee_payer", "dry_run", "label", "min_solana_slot", "priority", "lifetime_slots", "transaction_version")
     INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     TRIGGERED_AT_MS_FIELD_NUMBER: _ClassVar[int]
     WINDOW_MS_FIELD_NUMBER: _ClassVar[int]
@@ -23,6 +23,8 @@ class Intent(_message.Message):
     LABEL_FIELD_NUMBER: _ClassVar[int]
     MIN_SOLANA_SLOT_FIELD_NUMBER: _ClassVar[int]
     PRIORITY_FIELD_NUMBER: _ClassVar[int]
+    LIFETIME_SLOTS_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_VERSION_FIELD_NUMBER: _ClassVar[int]
     intent_id: str
     triggered_at_ms: int
     window_ms: int
@@ -38,7 +40,9 @@ class Intent(_message.Message):
     label: str
     min_solana_slot: int
     priority: str
-    def __init__(self, intent_id: _Optional[str] = ..., triggered_at_ms: _Optional[int] = ..., window_ms: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., liquidation: _Optional[_Union[Liquidation, _Mapping]] = ..., rebalance: _Optional[_Union[Rebalance, _Mapping]] = ..., instructions: _Optional[_Union[Instructions, _Mapping]] = ..., custom: _Optional[_Union[Custom, _Mapping]] = ..., compute_unit_limit: _Optional[int] = ..., compute_unit_price: _Optional[int] = ..., fee_payer: _Optional[bytes] = ..., dry_run: bool = ..., label: _Optional[str] = ..., min_solana_slot: _Optional[int] = ..., priority: _Optional[str] = ...) -> None: ...
+    lifetime_slots: int
+    transaction_version: int
+    def __init__(self, intent_id: _Optional[str] = ..., triggered_at_ms: _Optional[int] = ..., window_ms: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., liquidation: _Optional[_Union[Liquidation, _Mapping]] = ..., rebalance: _Optional[_Union[Rebalance, _Mapping]] = ..., instructions: _Optional[_Union[Instructions, _Mapping]] = ..., custom: _Optional[_Union[Custom, _Mapping]] = ..., compute_unit_limit: _Optional[int] = ..., compute_unit_price: _Optional[int] = ..., fee_payer: _Optional[bytes] = ..., dry_run: bool = ..., label: _Optional[str] = ..., min_solana_slot: _Optional[int] = ..., priority: _Optional[str] = ..., lifetime_slots: _Optional[int] = ..., transaction_version: _Optional[int] = ...) -> None: ...
 
 class Liquidation(_message.Message):
     __slots__ = ("position", "version")
