@@ -78,8 +78,12 @@ impl<D: Driver> Node<D> {
 
     /// Returns whether the stop forbids sending `message`, because that could help an intent to land.
     pub(super) fn is_message_stopped(&self, message: &Message) -> bool {
-        let is_batch_stopped =
-            matches!(message, Message::Batch(BatchMessage::Requests { .. } | BatchMessage::CompactVotes { .. }));
+        let is_batch_stopped = matches!(
+            message,
+            Message::Batch(
+                BatchMessage::Requests { .. } | BatchMessage::CompactVotes { .. } | BatchMessage::Records { .. }
+            )
+        );
         (is_batch_stopped
             || matches!(message, Message::Request { .. } | Message::CompactVote { .. } | Message::Record { .. }))
             && self.driver.is_stopped()

@@ -26,6 +26,10 @@ impl MemberSet {
         self.0 |= 1 << position;
     }
 
+    pub fn count_members(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
     pub fn contains(self, position: usize) -> bool {
         self.0 >> position & 1 == 1
     }

@@ -26,6 +26,8 @@ pub fn estimate_step_cost(member_count: usize) -> usize {
 pub(super) struct MemberName {
     pub key: IntentKey,
     pub binding: MemberBinding<VoteCheck>,
+    /// The outcome store has yet to answer for the member. No member takes a step until it has for all.
+    pub awaits_lookup: bool,
 }
 
 /// A member without an outcome.
@@ -34,6 +36,8 @@ pub(super) struct OpenMember {
     /// Only its request and its build count. The representative's candidate has the state.
     pub candidate: Candidate,
     pub claim: Option<Claim>,
+    /// The version that a peer's record has named before this executor's build.
+    pub recorded_version: Option<Box<Version>>,
 }
 
 pub(super) struct FinishedMember {
@@ -77,8 +81,13 @@ impl OpenMember {
         Some(Reservation { check, signature_head: (&built.signature).into(), expiry_slot: built.expiry_slot, claim })
     }
 
+    /// Returns this member's counterpart of the version in the representative's records.
+    pub fn find_version(&self) -> Option<Version> {
+        self.recorded_version.as_deref().copied().or_else(|| self.candidate.get_version())
+    }
+
     fn get_version(&self) -> Version {
-        self.candidate.get_version().expect("the members of a batch are built together")
+        self.find_version().expect("the members of a batch get their versions together")
     }
 }
 
@@ -137,12 +146,22 @@ impl Batch {
         IntentTerms { key: self.names[position].key, deadline_ms: deadline_ms.unwrap_or(first.deadline_ms), ..first }
     }
 
+    pub fn awaits_lookup(&self) -> bool {
+        self.names.iter().any(|name| name.awaits_lookup)
+    }
+
+    pub fn list_awaited_lookups(&self) -> MemberSet {
+        let mut members = MemberSet::default();
+        (0..self.names.len()).filter(|&at| self.names[at].awaits_lookup).for_each(|at| members.insert(at));
+        members
+    }
+
     pub fn has_prefix(&self, prefix: KeyPrefix) -> bool {
         self.names.iter().any(|name| name.key.to_prefix() == prefix)
     }
 
     pub fn add_closing_member(&mut self, key: IntentKey, request: RefusedRequest) {
-        self.names.push(MemberName { key, binding: MemberBinding::UNBOUND });
+        self.names.push(MemberName { key, binding: MemberBinding::UNBOUND, awaits_lookup: false });
         self.closing.push(request);
         self.has_expired_start = true;
     }
@@ -151,9 +170,9 @@ impl Batch {
         self.names.iter().any(|name| name.key == key)
     }
 
-    pub fn add_member(&mut self, candidate: Candidate) {
-        self.names.push(MemberName { key: candidate.request.key, binding: MemberBinding::UNBOUND });
-        self.open.push(OpenMember { candidate, claim: None });
+    pub fn add_member(&mut self, candidate: Candidate, awaits_lookup: bool) {
+        self.names.push(MemberName { key: candidate.request.key, binding: MemberBinding::UNBOUND, awaits_lookup });
+        self.open.push(OpenMember { candidate, claim: None, recorded_version: None });
     }
 
     pub fn extract_members(&mut self, moved: MemberSet) -> Self {
@@ -197,7 +216,7 @@ impl Batch {
         records.extend((1..self.names.len()).map(|position| {
             let (member, mut record, mut refusal) = (self.open.get(position), record.clone(), refusal.clone());
             let candidate = member.map(|member| &member.candidate);
-            candidate.and_then(Candidate::get_version).into_iter().for_each(|version| record.replace_version(version));
+            member.and_then(OpenMember::find_version).into_iter().for_each(|version| record.replace_version(version));
             refusal.iter_mut().for_each(|state| state.replace_member(&self.get_refused_request(position)));
             let to_summary =
                 |candidate: &Candidate| RequestSummary { vote: requests[0].vote, ..candidate.to_summary() };
@@ -264,6 +283,17 @@ impl Batch {
                 query_id,
                 members: names.map(|name| name.key).collect(),
             },
+            Message::Record { terms, author, ref record, ref claims }
+                if self.open.first()?.find_version().is_some() =>
+            {
+                let members = names.zip(&self.open).map(|(name, member)| (name.key, member.get_version())).collect();
+                let (record, claim) = (record.clone(), claims.first().map(|&(_, number)| number));
+                BatchMessage::Records { kind: terms.kind, deadline_ms: deadline_ms(), author, record, claim, members }
+            }
+            Message::Reservations { author, ref claims, .. } => {
+                let members = names.map(|name| (name.key, name.get_check())).collect();
+                BatchMessage::Reservations { author, claim: claims[0].1, members }
+            }
             _ => return None,
         })
     }
@@ -272,15 +302,10 @@ impl Batch {
     pub fn repeat_message(&self, message: &Message, position: usize) -> Message {
         let (mut message, name) = (message.clone(), self.names[position]);
         match &mut message {
-            Message::Record { terms, record, claims, .. } => {
+            // It has no vote.
+            Message::Record { terms, claims, .. } => {
                 name.replace_claims(claims);
                 *terms = self.get_terms(position, *terms);
-                let version = self.open.get(position).and_then(|member| member.candidate.get_version());
-                version.into_iter().for_each(|version| record.replace_version(version));
-            }
-            Message::Reservations { key, claims, .. } => {
-                *key = name.key;
-                name.replace_claims(claims);
             }
             Message::Outcome { outcome, .. } => **outcome = self.finished[position].outcome.clone(),
             Message::AcknowledgementRequest { key } => *key = name.key,
@@ -293,6 +318,7 @@ impl Batch {
             | Message::Claim { .. }
             | Message::NoClaim { .. }
             | Message::Query { .. }
+            | Message::Reservations { .. }
             | Message::Batch(_) => unreachable!("it has an abbreviation: message={message:?}"),
             Message::NoRecord { .. } | Message::Close { .. } | Message::Proposal { .. } => {
                 panic!("a batch has sent a message that only one intent can have: message={message:?}")

@@ -20,6 +20,8 @@ pub(super) enum Timer {
     RivalVotes,
     /// A deferred backup build is reviewed.
     BackupBuild,
+    /// The look-ups of some members of a batch are overdue.
+    Lookups,
     /// A request that a peer's message refers to is overdue.
     MissingInput,
     /// The peers' votes, closes or acknowledgements are overdue.

@@ -163,7 +163,7 @@ impl Message {
                 check_range("round_count", record.ballots.len(), MAX_ROUND_COUNT)
             }
             Self::Claim { claim, .. } => claim.validate(),
-            Self::Batch(batch) => batch.validate(),
+            Self::Batch(batch) => batch.validate(executor_count),
             Self::Reservations { author, .. } => {
                 check_range("author", author.map_or(0, |(index, _)| index), executor_count - 1)
             }

@@ -369,6 +369,7 @@ impl<D: Driver> ShardWorker<D> {
             Message::Batch(BatchMessage::Requests { members, .. }) => (members[0].key, 2),
             Message::Batch(BatchMessage::Claims { members, .. }) => (members[0].0, 2),
             Message::Batch(BatchMessage::NoClaims { members, .. }) => (members[0], 2),
+            Message::Batch(BatchMessage::Records { members, .. }) => (members[0].0, 2),
             Message::Batch(BatchMessage::RefusalSteps { step, members, .. }) => match **step {
                 RefusalStep::Outcome { .. } => return true,
                 _ => (members[0].0, if step.is_question() { 3 } else { 2 }),

@@ -16,6 +16,7 @@ use crate::voting::Voting;
 impl<W> Intent<W> {
     /// Takes every step that is possible now. Returns false if the intent must leave memory.
     pub fn advance_state(&mut self, context: &mut Context, answers: &mut Vec<(W, Reply)>) -> bool {
+        self.poll_member_lookups(context);
         let mut is_retained =
             !context.shared.is_active || !self.is_unfinished() || self.advance_voting(context, answers);
         if let Stage::Finished(finished) = &self.stage {

@@ -4,17 +4,24 @@ use quorate_rules::{MemberSet, RefusalValue};
 use quorate_types::{Outcome, OutcomeStatus};
 use smallvec::SmallVec;
 
-use super::{Client, Intent, Stage};
+use super::{Client, Intent, PendingLookup, Stage};
 use crate::OutcomeSource;
 use crate::batch::{Batch, FinishedMember, MemberValues};
 use crate::context::Context;
 use crate::finished::Finished;
+use crate::timer::Timer;
 use crate::voting::Voting;
+
+/// How long the members of a batch wait for each other's look-ups.
+const LOOKUP_HOLD_US: u64 = 2_000;
 
 impl<W> Intent<W> {
     /// Returns the state of the first of the members `moved`, which were at the positions `leaving`, with all their clients.
     pub fn split_off(&mut self, moved: &Batch, leaving: MemberSet) -> Self {
-        assert!(self.lookup.is_none() && self.undecided.is_none(), "a batch has state that only one intent can have");
+        assert!(
+            self.undecided.is_none() && self.lookup.as_ref().is_none_or(|lookup| lookup.learned.is_none()),
+            "a batch has state that only one intent can have"
+        );
         let stage = match &self.stage {
             Stage::Voting(voting) => {
                 let mut copy = Box::new(Voting::clone(voting));
@@ -29,7 +36,29 @@ impl<W> Intent<W> {
             client.member_position = leaving.compute_split_position(position) as u8;
             if leaving.contains(position) { &mut moved_clients } else { &mut self.clients }.push(client);
         }
-        Self { stage, clients: moved_clients, retired_voting: None, lookup: None, undecided: None, ..*self }
+        let mut copy =
+            Self { stage, clients: moved_clients, retired_voting: None, lookup: None, undecided: None, ..*self };
+        if let Some(lookup) = &self.lookup {
+            let moved_count = moved.list_awaited_lookups().count_members();
+            copy.set_lookup_count(moved_count);
+            self.set_lookup_count(usize::from(lookup.count) - moved_count);
+        }
+        copy
+    }
+
+    /// Sets for how many members the outcome store has yet to answer.
+    pub fn set_lookup_count(&mut self, count: usize) {
+        self.lookup = (count > 0).then(|| Box::new(PendingLookup { count: count as u8, ..Default::default() }));
+    }
+
+    /// Lets the members whose look-ups have ended leave the batch, once they have waited for the others.
+    pub(super) fn poll_member_lookups(&self, context: &mut Context) {
+        let is_partial =
+            self.lookup.as_ref().is_some_and(|lookup| usize::from(lookup.count) < context.header.count_members());
+        if is_partial && context.poll_timeout(Timer::Lookups, LOOKUP_HOLD_US) {
+            context.header.timers.stop(Timer::Lookups);
+            context.try_dissolve_batch();
+        }
     }
 
     /// Returns whether a client's request for a member of this batch adds nothing but the client. `is_known` says that it is

@@ -47,6 +47,11 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         if let Some(batch) = self.intents.get_mut(index).and_then(|entry| entry.header.batch.as_deref_mut()) {
             for (position, item_index) in group.iter_item_indexes().enumerate() {
                 batch.names[position].binding.merge(&message.get_binding(item_index));
+                if let (BatchMessage::Records { members, .. }, Some(member)) = (message, batch.open.get_mut(position))
+                    && member.find_version().is_none()
+                {
+                    member.recorded_version = Some(Box::new(members[item_index].1));
+                }
                 if let (BatchMessage::Claims { members, .. }, Some(member)) = (message, batch.open.get_mut(position))
                     && member.claim.is_none()
                 {
@@ -86,6 +91,8 @@ fn permits_item(message: &BatchMessage, item_index: usize, batch: &Batch, positi
             let is_landing = batch.finished.first().is_some_and(|first| first.outcome.get_signature().is_some());
             *key == name.key
                 && has_kind(*kind)
+                // A look-up keeps only one outcome.
+                && !(matches!(**step, RefusalStep::Outcome { .. }) && batch.awaits_lookup())
                 && if is_landing {
                     !matches!(**step, RefusalStep::Outcome { .. })
                 } else {
@@ -106,6 +113,17 @@ fn permits_item(message: &BatchMessage, item_index: usize, batch: &Batch, positi
         BatchMessage::OutcomeAcknowledgements { members } => members[item_index] == KeyHead::from(name.key),
         BatchMessage::Claims { kind, members, .. } => members[item_index].0 == name.key && has_kind(*kind),
         BatchMessage::NoClaims { kind, members, .. } => members[item_index] == name.key && has_kind(*kind),
+        BatchMessage::Records { kind, members, .. } => {
+            let (key, version) = &members[item_index];
+            // A finished intent reports a mismatch with its own build.
+            let own_version = batch.finished.get(position).and_then(|member| member.own_version);
+            *key == name.key
+                && has_kind(*kind)
+                && candidate.is_none_or(|own| own.request_hash == version.request_hash)
+                && version.expiry_slot == members[0].1.expiry_slot
+                && own_version.is_none_or(|own| own.find_mismatch(version).is_none())
+        }
+        BatchMessage::Reservations { members, .. } => members[item_index].0 == name.key,
         BatchMessage::CompactVotes { .. } | BatchMessage::SendNotices { .. } => true,
     };
     is_for_member && (batch.is_finished() || name.binding.permits(&message.get_binding(item_index)))

@@ -96,10 +96,15 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         mut on_start: impl FnMut(&Request),
     ) {
         let (may_batch, mut singles) = (requests.len() > 1, SmallVec::<[_; 1]>::new());
-        let (mut batch, mut clients) = (Batch::with_capacity(if may_batch { requests.len() } else { 0 }), Vec::new());
+        let capacity = if may_batch { requests.len() } else { 0 };
+        // The intents whose look-ups are deferred form the second, and so delay no others.
+        let mut batches = [capacity, 0].map(|capacity| (Batch::with_capacity(capacity), Vec::new()));
         for (request, waiter) in requests {
-            let (key, is_member) = (request.key, may_batch && self.may_join_batch(&request, &batch));
-            let is_new = is_member || !self.has_intent(key) && !batch.has_key(key);
+            let key = request.key;
+            let is_member = may_batch
+                && self.is_prefix_unused(key.to_prefix())
+                && batches.iter().all(|(batch, _)| self.may_join_batch(&request, batch));
+            let is_new = is_member || !self.has_intent(key) && !batches.iter().any(|(batch, _)| batch.has_key(key));
             let lookup = is_new.then(|| self.queries.find_outcome(key));
             if matches!(lookup, Some(Lookup::Absent | Lookup::Deferred)) {
                 on_start(&request);
@@ -107,10 +112,12 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             let candidate = Candidate::new(&*self.queries, request, origin.sender);
             let client = waiter.map(|(waiter, timeout_us)| self.create_request_client(&candidate, waiter, timeout_us));
             match lookup {
-                Some(Lookup::Absent) if is_member => {
+                Some(lookup @ (Lookup::Absent | Lookup::Deferred)) if is_member => {
+                    let awaits_lookup = matches!(lookup, Lookup::Deferred);
+                    let (batch, clients) = &mut batches[usize::from(awaits_lookup)];
                     clients.extend(client.map(|client| Client { member_position: batch.names.len() as u8, ..client }));
                     batch.has_expired_start = self.has_expired(candidate.request.deadline_ms);
-                    batch.add_member(candidate);
+                    batch.add_member(candidate, awaits_lookup);
                 }
                 lookup => {
                     if let Some(lookup) = lookup {
@@ -120,7 +127,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 }
             }
         }
-        if !batch.names.is_empty() {
+        for (batch, clients) in batches.into_iter().filter(|(batch, _)| !batch.names.is_empty()) {
             self.insert_batch(origin, batch, clients);
         }
         for (candidate, mut client) in singles {
@@ -151,7 +158,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         (is_member && intent.permits_client(is_known, is_expired)).then_some((index, position as u8))
     }
 
-    /// Returns whether this executor has had no input about the intent, and `request` acts as those of `batch` do.
+    /// Returns whether `request` acts as those of `batch` do, and has another prefix.
     fn may_join_batch(&self, request: &Request, batch: &Batch) -> bool {
         let is_alike = |first: &Request| match (batch.has_expired_start, self.has_expired(request.deadline_ms)) {
             (false, false) => (first.pinned_slot, first.flags) == (request.pinned_slot, request.flags),
@@ -160,13 +167,12 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         };
         !request.flags.is_dry_run
             && batch.open.first().is_none_or(|first| is_alike(&first.candidate.request))
-            && self.is_prefix_unused(request.key.to_prefix(), batch)
+            && !batch.has_prefix(request.key.to_prefix())
     }
 
-    fn is_prefix_unused(&self, prefix: KeyPrefix, batch: &Batch) -> bool {
-        self.intents.iter_by_prefix(prefix).next().is_none()
-            && !batch.has_prefix(prefix)
-            && !self.early_messages.has_prefix(prefix)
+    /// Returns whether this executor has had no input about an intent with `prefix`.
+    fn is_prefix_unused(&self, prefix: KeyPrefix) -> bool {
+        self.intents.iter_by_prefix(prefix).next().is_none() && !self.early_messages.has_prefix(prefix)
     }
 
     /// Makes one batch of the unknown intents among `item_indexes` of a peer's `members`, and removes their items. Returns its
@@ -179,7 +185,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let (mut batch, mut first_item_index) = (Batch::with_capacity(0), None);
         item_indexes.retain(|&mut item_index| {
             let (key, request) = &members[item_index];
-            if request.pinned_slot.is_none() || !self.is_prefix_unused(key.to_prefix(), &batch) {
+            if request.pinned_slot.is_none()
+                || !self.is_prefix_unused(key.to_prefix())
+                || batch.has_prefix(key.to_prefix())
+            {
                 return true;
             }
             let lookup = self.queries.find_outcome(*key);
@@ -231,6 +240,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
         let index = self.insert_members(&batch, Some(tie_breaker));
         self.update_intent(index, |intent, context| {
+            intent.set_lookup_count(batch.list_awaited_lookups().count_members());
             context.header.set_batch(Box::new(batch));
             // An intent with a deadline counts as known, and would not take an expired request.
             let deadline_ms = context.header.deadline_ms.take().expect("every member has a request");
@@ -320,8 +330,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         if leaving == members { new_index } else { index }
     }
 
-    /// Gives each member of the batch at `index`, if that is one, a state of its own.
+    /// Gives each member of the batch at `index`, if that is one, a state of its own. If some await their look-ups, it only
+    /// separates those from the others.
     pub(super) fn dissolve_batch(&mut self, index: IntentIndex) {
+        if let Some(batch) = self.find_batch(index).filter(|batch| batch.awaits_lookup()) {
+            self.isolate_members(index, batch.list_awaited_lookups());
+            return;
+        }
         for position in (1..self.find_batch(index).map_or(0, |batch| batch.names.len())).rev() {
             self.split_batch(index, MemberSet::from_position(position));
         }

@@ -75,13 +75,18 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     pub fn handle_landings(&mut self, block: BlockTime, landings: &[Landing]) {
         let prefixes = landings.iter().map(|landing| landing.key.to_prefix()).enumerate();
         prefixes.clone().for_each(|(_, prefix)| self.intents.prefetch_bucket(prefix));
-        let grouping = self.group_items(prefixes, |item_index, batch, position| {
+        let mut grouping = self.group_items(prefixes, |item_index, batch, position| {
             let (landing, member) = (&landings[item_index], batch.open.get(position));
             let built = member.and_then(|member| member.candidate.get_transaction());
             member.is_some_and(|member| member.candidate.request.key == landing.key)
                 && built.is_none_or(|built| built.signature == landing.signature)
         });
         for group in &grouping.groups {
+            // A look-up keeps only one outcome.
+            if self.find_batch(group.index).is_some_and(Batch::awaits_lookup) {
+                grouping.single_indexes.extend(group.iter_item_indexes());
+                continue;
+            }
             let index = self.isolate_group(group);
             self.update_intent(index, |intent, context| {
                 let to_outcome = |item_index: usize| landings[item_index].to_outcome(block);

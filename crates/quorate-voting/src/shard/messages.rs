@@ -137,7 +137,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 if self.shared.cluster.peers.contains(author)
                     && self.shared.membership.incarnations.is_current(author, incarnation)
                 {
-                    self.load_and_update(terms.key, |intent, context| {
+                    self.update_target(terms.key, batch_index, |intent, context| {
                         context.header.update_kind(terms.kind);
                         context.header.update_deadline(terms.deadline_ms);
                         claims
@@ -179,7 +179,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 if self.shared.cluster.peers.contains(author)
                     && self.shared.membership.incarnations.is_current(author, incarnation)
                 {
-                    self.update_by_key(key, |intent, context| {
+                    let Some(index) = batch_index.or_else(|| self.isolate_intent(key)) else { return };
+                    self.update_intent(index, |intent, context| {
                         claims
                             .iter()
                             .for_each(|&(check, number)| intent.count_reservation(context, author, check, number));

@@ -360,7 +360,19 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
 
     /// Completes a [`Lookup::Deferred`].
     pub fn handle_lookup(&mut self, key: IntentKey, stored: Option<Outcome>) {
-        self.update_by_key(key, |intent, context| intent.handle_lookup(context, stored));
+        let index = match self.intents.find_index(key) {
+            Some(index) if stored.is_none() => Some(index),
+            _ => self.isolate_intent(key),
+        };
+        if let Some(index) = index {
+            self.update_intent(index, |intent, context| {
+                let name =
+                    context.header.batch.as_mut().and_then(|batch| batch.names.iter_mut().find(|name| name.key == key));
+                if name.is_none_or(|name| std::mem::take(&mut name.awaits_lookup)) {
+                    intent.handle_lookup(context, stored);
+                }
+            });
+        }
         self.update_followed_slot();
     }
 

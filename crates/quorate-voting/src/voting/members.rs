@@ -17,7 +17,7 @@ impl Voting {
             self.termination.replace_member(&request);
         }
         let MemberValues::Open(member) = member else { return };
-        if let Some(version) = member.candidate.get_version() {
+        if let Some(version) = member.find_version() {
             self.records.replace_version(version);
             self.certificate.iter_mut().for_each(|certificate| certificate.version = version);
         }

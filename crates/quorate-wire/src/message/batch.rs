@@ -1,6 +1,8 @@
 //! Messages about several intents. Each only abbreviates one [`Message`] per member, and expands without any state.
 
-use quorate_rules::{ClaimNumber, IntentKind, MAX_MEMBER_COUNT, MemberBinding, MemberSet, RefusedRequest};
+use quorate_rules::{
+    ClaimNumber, Incarnation, IntentKind, MAX_MEMBER_COUNT, MemberBinding, MemberSet, Record, RefusedRequest, Version,
+};
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, MAX_EXECUTOR_COUNT, Request};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +82,20 @@ pub enum BatchMessage {
         query_id: u32,
         members: Vec<IntentKey>,
     },
+    /// Each member's version replaces that of the votes in `record`. `deadline_ms` is the latest of the members'.
+    Records {
+        kind: IntentKind,
+        deadline_ms: u64,
+        author: Option<(ExecutorIndex, Incarnation)>,
+        record: Box<Record>,
+        claim: Option<ClaimNumber>,
+        members: Vec<(IntentKey, Version)>,
+    },
+    Reservations {
+        author: Option<(ExecutorIndex, Incarnation)>,
+        claim: ClaimNumber,
+        members: Vec<(IntentKey, VoteCheck)>,
+    },
 }
 
 impl BatchMessage {
@@ -93,9 +109,12 @@ impl BatchMessage {
             Self::Claims { members, .. } => members.len(),
             Self::NoClaims { members, .. } | Self::Queries { members, .. } => members.len(),
             Self::RefusalSteps { members, .. } => members.len(),
+            Self::Records { members, .. } => members.len(),
+            Self::Reservations { members, .. } => members.len(),
         }
     }
 
+    #[inline]
     pub fn get_prefix(&self, position: usize) -> KeyPrefix {
         match self {
             Self::Requests { members, .. } => members[position].key.to_prefix(),
@@ -106,15 +125,20 @@ impl BatchMessage {
             Self::Claims { members, .. } => members[position].0.to_prefix(),
             Self::NoClaims { members, .. } | Self::Queries { members, .. } => members[position].to_prefix(),
             Self::RefusalSteps { members, .. } => members[position].0.to_prefix(),
+            Self::Records { members, .. } => members[position].0.to_prefix(),
+            Self::Reservations { members, .. } => members[position].0.to_prefix(),
         }
     }
 
     /// Returns the version and the claim that the message names for a member.
+    #[inline]
     pub fn get_binding(&self, position: usize) -> MemberBinding<VoteCheck> {
         let (version, claim) = match self {
             Self::CompactVotes { members, claim, .. } => (members[position].1, *claim),
             Self::CompactOutcomes { members, .. } => (members[position].1, None),
             Self::Claims { members, .. } => (members[position].1, Some(members[position].2.number)),
+            Self::Records { members, claim, .. } => (VoteCheck::new(&members[position].1), *claim),
+            Self::Reservations { members, claim, .. } => (members[position].1, Some(*claim)),
             Self::Requests { .. }
             | Self::SendNotices { .. }
             | Self::OutcomeAcknowledgements { .. }
@@ -157,6 +181,16 @@ impl BatchMessage {
             Self::Queries { needs_records, is_ingress, query_id, ref members } => {
                 Message::Query { key: members[position], needs_records, is_ingress, query_id }
             }
+            Self::Records { kind, deadline_ms, author, ref record, claim, ref members } => {
+                let ((key, version), mut record) = (members[position], record.clone());
+                record.replace_version(version);
+                let claims = Vec::from_iter(claim.map(|number| (VoteCheck::new(&version), number)));
+                Message::Record { terms: IntentTerms { key, kind, deadline_ms }, author, record, claims }
+            }
+            Self::Reservations { author, claim, ref members } => {
+                let (key, check) = members[position];
+                Message::Reservations { key, author, claims: vec![(check, claim)] }
+            }
         }
     }
 
@@ -164,7 +198,7 @@ impl BatchMessage {
     pub fn find_deadline_ms(&self) -> Option<u64> {
         match *self {
             Self::Requests { ref members, .. } => members.iter().map(|request| request.deadline_ms).max(),
-            Self::RefusalSteps { deadline_ms, .. } => Some(deadline_ms),
+            Self::RefusalSteps { deadline_ms, .. } | Self::Records { deadline_ms, .. } => Some(deadline_ms),
             Self::Queries { needs_records: false, .. } => Some(0),
             _ => None,
         }
@@ -206,10 +240,17 @@ impl BatchMessage {
             Self::Queries { needs_records, is_ingress, query_id, ref mut members } => {
                 Self::Queries { needs_records, is_ingress, query_id, members: moved.extract_elements(members) }
             }
+            Self::Records { kind, deadline_ms, author, ref record, claim, ref mut members } => {
+                let (record, members) = (record.clone(), moved.extract_elements(members));
+                Self::Records { kind, deadline_ms, author, record, claim, members }
+            }
+            Self::Reservations { author, claim, ref mut members } => {
+                Self::Reservations { author, claim, members: moved.extract_elements(members) }
+            }
         }
     }
 
-    pub(super) fn validate(&self) -> Result<(), DecodeError> {
+    pub(super) fn validate(&self, executor_count: usize) -> Result<(), DecodeError> {
         let member_count = self.count_members();
         if !(1..=MAX_MEMBER_COUNT).contains(&member_count) {
             return Err(DecodeError::OutOfRange { field: "member_count", value: member_count });
@@ -219,6 +260,7 @@ impl BatchMessage {
                 .iter()
                 .try_for_each(|request| check_range("body_bytes", request.body.len(), Request::MAX_BODY_BYTES)),
             Self::Claims { members, .. } => members.iter().try_for_each(|(.., claim)| claim.validate()),
+            Self::Records { .. } | Self::Reservations { .. } => self.expand_message(0).validate(executor_count),
             _ => Ok(()),
         }
     }

@@ -85,11 +85,12 @@ fn refused_or_contested_member_delays_no_other() {
 #[test]
 fn vote_for_other_bytes_of_one_member_counts_for_the_others_only() {
     // The slow executor has the others' votes before its own build.
-    for slow_index in [A, B, C] {
+    // After the longer delay it also has their repeated records.
+    for (slow_index, delay_ms) in [A, B, C].into_iter().flat_map(|index| [(index, 4), (index, 15)]) {
         let mut world = start_world(create_batch_settings());
         kill_executors(&mut world, &[D, E]);
         world.apply_fault(FaultKind::CorruptInput.with_targets([B]));
-        world.apply_fault(FaultKind::SlowBuild { delay_us: 4 * MS }.with_targets([slow_index]));
+        world.apply_fault(FaultKind::SlowBuild { delay_us: delay_ms * MS }.with_targets([slow_index]));
         world.run_for(2 * SECOND);
         // Only a liquidation reads the wrong price.
         let calls = fire_batch(&mut world, A, |trigger| match trigger.intent_number {
@@ -245,6 +246,21 @@ fn power_loss_at_any_step_of_a_refused_batch_keeps_one_value_for_each_member() {
             assert_eq!(refusals.len(), 1, "delay_ms={delay_ms} targets={targets:?}");
         }
     }
+}
+
+#[test]
+fn repeated_records_keep_a_batch_together_even_at_an_executor_without_a_build() {
+    let mut world = start_capped_world(create_batch_settings(), 1_000_000);
+    kill_executors(&mut world, &[D, E]);
+    world.apply_fault(FaultKind::SlowBuild { delay_us: 15 * MS }.with_targets([C]));
+    world.run_for(SECOND);
+    let token = Some(TokenId::from_name("capped"));
+    for call in fire_batch(&mut world, A, |trigger| Trigger { token, ..trigger }) {
+        assert!(await_outcome(&mut world, call).get_signature().is_some());
+    }
+    let work = world.get_history().work;
+    assert!(work.record_message_count > 0 && work.vote_count == 6 * work.vote_message_count, "work={work:?}");
+    finish_run(&mut world);
 }
 
 #[test]

@@ -234,3 +234,24 @@ fn restarted_voter_adds_its_request_to_a_landing_in_its_gap() {
     fill_gaps(&mut world);
     assert_eq!(get_intent(&world).foreign_at, to_set(&[]));
 }
+
+#[test]
+fn executor_with_a_gap_votes_on_a_batch_in_one_message_and_not_on_its_old_id() {
+    let mut settings = Settings { jitter_us: 0, ..create_settings() };
+    settings.costs.pass_ns = 1_000;
+    let mut world = start_long_history(settings);
+    let [landing, _] = decide_late_ids(&mut world);
+    wipe_executor(&mut world, B);
+    kill_executors(&mut world, &[D, E]);
+    world.run_for(200 * MS);
+    // The idle gateway takes the first call alone. The numbers differ in their key prefixes.
+    world.fire_trigger(&Trigger { is_query: true, intent_number: NEW_NUMBER, ..create_trigger(B) });
+    let (earlier, numbers) = (world.get_history().work, [NEW_NUMBER + 1, NEW_NUMBER + 2, 0, NEW_NUMBER + 3]);
+    let calls = numbers.map(|intent_number| world.fire_trigger(&Trigger { intent_number, ..create_trigger(B) }));
+    let outcomes = calls.map(|call| await_outcome(&mut world, call));
+    assert_eq!(outcomes[2], landing);
+    assert!([0, 1, 3].iter().all(|&index| outcomes[index].voters.contains(B)), "outcomes={outcomes:?}");
+    let work = world.get_history().work;
+    assert_eq!((work.vote_count - earlier.vote_count, work.vote_message_count - earlier.vote_message_count), (9, 3));
+    fill_gaps(&mut world);
+}

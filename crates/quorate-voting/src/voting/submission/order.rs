@@ -13,6 +13,8 @@ use crate::voting::records::Records;
 
 /// The time between two turns on links without jitter. It exceeds the delay of a notice inside a region.
 const TURN_US: u64 = 2_000;
+/// The same under a backlog, when a notice waits for a full packet and for a pass at each end.
+const BACKLOG_TURN_US: u64 = 8_000;
 /// Transmissions that arrive less than this apart are tied. A peer that loses the tie goes first only if it is earlier
 /// by twice as much, so that two executors with slightly different measurements do not wait for each other.
 const TIE_US: u64 = 2_000;
@@ -56,13 +58,14 @@ pub fn find_first_turn(
     let own_certified_us = vote_times_us.iter().find(|vote| vote.0 == own_index).map_or(now_us, compute_certified_us);
     let own_arrival_us = own_certified_us + settings.ledger_delays_us[own_index];
     let get_tie_order = |index: ExecutorIndex| (settings.ledger_delays_us[index], context.header.get_tie_order(index));
+    let base_turn_us = if context.shared.build_queue.is_deferring(now_us) { BACKLOG_TURN_US } else { TURN_US };
     let (mut rank, mut near_turns_us, mut distant_turns_us, mut last_notice_us) = (0, 0, 0, 0);
     for vote @ &(peer, _) in &vote_times_us {
         if peer == own_index || view.unable_to_submit.contains(peer) {
             continue;
         }
         let wins_tie = get_tie_order(peer) < get_tie_order(own_index);
-        let turn_us = TURN_US + view.link_excess_us[peer].max(view.quorum_excess_us / 2);
+        let turn_us = base_turn_us + view.link_excess_us[peer].max(view.quorum_excess_us / 2);
         if settings.regions[peer] == settings.regions[own_index] {
             // A peer whose certificate needs the vote that leaves now gets the notice with it, and sends no transmission.
             if wins_tie && compute_certified_us(vote) < now_us + cluster.get_delay_us(own_index, peer) {
