@@ -131,7 +131,8 @@ impl Tasks {
             let connection = Arc::clone(&connection_counter);
             let tasks = Arc::clone(self);
             let spawned = std::thread::Builder::new().name("catch-up-serve".to_owned()).spawn(move || {
-                place_thread(Placement::Idle);
+                // Until its own start has ended, the executor has no better use for its CPUs.
+                place_thread(if tasks.node.is_ready() { Placement::Idle } else { Placement::Any });
                 let (_connection, source) = (connection, incoming.get_source());
                 if let Err(error) = tasks.serve_peer(incoming) {
                     tracing::info!(%source, "a catch-up stream ended early: {error:#}");
