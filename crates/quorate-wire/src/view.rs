@@ -20,6 +20,8 @@ pub struct View {
     pub suspected: ExecutorSet,
     /// While several executors have backlogs at their CPUs, the longest of an unsuspected peer, in whole milliseconds.
     pub load_backlog_us: Option<u64>,
+    /// How long the builds of each executor wait, this one's included, in whole milliseconds.
+    pub cpu_backlogs_us: [u64; MAX_EXECUTOR_COUNT],
     /// Those of `suspected` whose fault is not on this executor's own links.
     pub confirmed_suspects: ExecutorSet,
     /// Peers whose state feed is overdue with a slot that this executor has.

@@ -477,6 +477,9 @@ impl MembershipTracker {
             delayed: inactive | find_slow(common_excess_us),
             suspected,
             load_backlog_us: is_loaded.then_some(max_backlog_us / 1000 * 1000),
+            cpu_backlogs_us: std::array::from_fn(|index| {
+                (if index == own_backlog.0 { own_backlog.1 } else { get_cpu_backlog_us(index) }) / 1000 * 1000
+            }),
             confirmed_suspects: suspected
                 .filter(|peer| view::is_suspicion_confirmed(&self.cluster, peers, inactive, peer)),
             lagging: all_peers.filter(is_lagging),

@@ -236,7 +236,12 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let (candidate, mut clients) = (batch.open[0].candidate.clone(), clients.into_iter());
         let tie_breaker = origin.tie_breaker.unwrap_or_else(|| self.choose_tie_breaker(&batch));
         if origin.is_ingress && !batch.has_expired_start {
-            self.build_shares.count_batch(&self.shared.cluster, origin.sender, tie_breaker, batch.names.len());
+            self.build_shares.count_batch(
+                (&self.shared.cluster, &self.shared.view),
+                origin.sender,
+                tie_breaker,
+                batch.names.len(),
+            );
         }
         let index = self.insert_members(&batch, Some(tie_breaker));
         self.update_intent(index, |intent, context| {
