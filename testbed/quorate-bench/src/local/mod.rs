@@ -141,7 +141,7 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let client_configs = (0..workload.get_region_count()).map(|index| cluster.get_client_config(index).map(Some));
     let client_configs = client_configs.collect::<anyhow::Result<_>>()?;
     let executor_numbers = 0..cluster.get_groups().get_executor_count();
-    let needs_relays = workload.faults.iter().any(|scheduled| scheduled.fault.kind.affects_client_links());
+    let needs_relays = workload.has_client_link_faults();
     let local_addresses = Some(LocalAddresses {
         direct: cluster.get_api_addresses().clone(),
         relayed: needs_relays

@@ -27,6 +27,7 @@ pub fn choose_cpu_plan(workload: &Workload, slot_ms: u64, cpus: &CpuList) -> any
         rate: workload.get_peak_rate(),
         burst_rate: compute_burst_rate(workload, slot_ms as i64 * 1000),
         has_faults: !workload.faults.is_empty(),
+        relays_bots: workload.has_client_link_faults(),
         has_batch_signer: quorate_transaction::check_batch_signer().is_ok(),
     };
     let Some(plan) = CpuPlan::choose(cpus, load).filter(|_| !cpus.has_quota()) else { return Ok(None) };

@@ -31,8 +31,9 @@ const EMULATOR_BASE_LOAD: f64 = 0.8;
 /// What the pings and the slots on each bot's connections add.
 const BOT_LOAD_PER_BOT: f64 = 0.0005;
 const EMULATOR_LOAD_PER_BOT: f64 = 0.0003;
+const GATEWAY_LOAD_PER_BOT: f64 = 0.00004;
 /// The bots get at most this share of the CPUs ahead of the executors.
-const MAX_BOT_CPU_SHARE: f64 = 0.25;
+const MAX_BOT_CPU_SHARE: f64 = 0.28;
 /// The share of a CPU that an executor spends on its log, receipts and feed.
 const LOG_LOAD: f64 = 0.2;
 /// A process that is less busy than this gains nothing from another CPU.
@@ -55,6 +56,8 @@ pub struct PlannedLoad<'a> {
     pub burst_rate: f64,
     /// Faults add resends in the bots, and make the emulator send each datagram by itself.
     pub has_faults: bool,
+    /// Whether the bots' links between regions pass through the emulator.
+    pub relays_bots: bool,
     /// Whether the executors sign in eight lanes.
     pub has_batch_signer: bool,
 }
@@ -83,12 +86,13 @@ impl PlannedLoad<'_> {
         let region_index = self.topology.get_region_index(executor);
         let share = self.region_shares[region_index] / self.topology.get_region_executors(region_index).len() as f64;
         let call_us = GATEWAY_US + GATEWAY_MESSAGE_US * self.compute_unbatched_share();
-        1 + (LOG_LOAD + self.burst_rate * share * call_us / 1e6) as usize
+        1 + (LOG_LOAD + GATEWAY_LOAD_PER_BOT * self.bot_count as f64 + self.burst_rate * share * call_us / 1e6) as usize
     }
 
     /// Returns the CPUs that each executor's workers, the emulator, the bots and the ledger would keep busy.
     fn list_loads(self) -> Vec<f64> {
         let (bot_count, burst_rate) = (self.bot_count as f64, self.burst_rate.max(MIN_RATE));
+        let relayed_bot_count = if self.relays_bots { bot_count } else { 0.0 };
         // Queues absorb a part of a burst. The bots and the emulator must keep up with all of it, but in fewer messages.
         let queued_rate = burst_rate.midpoint(self.rate.max(MIN_RATE));
         let bot_load = (burst_rate * BOT_US + queued_rate * BOT_MESSAGE_US * self.compute_unbatched_share()) / 1e6;
@@ -100,7 +104,7 @@ impl PlannedLoad<'_> {
         };
         let mut loads = (0..self.topology.get_executor_count()).map(compute_worker_load).collect_vec();
         loads.extend([
-            EMULATOR_BASE_LOAD + EMULATOR_LOAD_PER_BOT * bot_count + burst_rate * EMULATOR_US / 1e6,
+            EMULATOR_BASE_LOAD + EMULATOR_LOAD_PER_BOT * relayed_bot_count + burst_rate * EMULATOR_US / 1e6,
             BOT_BASE_LOAD + BOT_LOAD_PER_BOT * bot_count + bot_load,
             LEDGER_BASE_LOAD + queued_rate * LEDGER_US / 1e6,
         ]);
@@ -145,6 +149,10 @@ impl CpuPlan {
         }
         // An executor starts a worker for each shard and one for the network.
         let shard_count = counts[..executor_count].iter().map(|worker_count| worker_count - 1).fold(1, usize::max);
+        // With more workers than planned, an executor would leave its gateway one CPU.
+        let loaded_gateways = counts.iter().zip(&io_counts).filter(|(_, io_count)| **io_count > 1);
+        let shard_count =
+            loaded_gateways.map(|(worker_count, _)| (worker_count - 1).max(1)).fold(shard_count, usize::min);
         counts.iter_mut().zip(io_counts).for_each(|(count, io_count)| *count += io_count);
         let mut remaining = cpus.0.iter().copied();
         let mut executors = counts.iter().map(|&count| CpuList(remaining.by_ref().take(count).collect())).collect_vec();
@@ -176,6 +184,7 @@ mod tests {
             rate,
             burst_rate: rate,
             has_faults: false,
+            relays_bots: false,
             has_batch_signer: false,
         };
         CpuPlan::choose(&CpuList((100..100 + cpu_count).collect()), load)
@@ -205,6 +214,14 @@ mod tests {
         for (bot_count, rate, expected_count) in [(12, 120_000.0, 1), (900, 40_000.0, 1), (900, 120_000.0, 2)] {
             let plan = choose_plan(32, bot_count, rate).unwrap();
             assert_eq!(plan.executors[0].0.len() - (plan.shard_count + 1), expected_count, "plan={plan}");
+        }
+    }
+
+    #[test]
+    fn every_gateway_keeps_two_cpus_for_thousands_of_bots() {
+        for cpu_count in [32, 34, 40] {
+            let plan = choose_plan(cpu_count, 3_000, 120_000.0).unwrap();
+            assert!(plan.executors.iter().all(|cpus| cpus.0.len() >= plan.shard_count + 3), "plan={plan:?}");
         }
     }
 

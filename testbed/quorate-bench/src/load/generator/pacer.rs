@@ -1,6 +1,6 @@
 //! Fires one thread's share of the schedule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 use std::sync::Arc;
 
@@ -21,6 +21,8 @@ use crate::load::workload::ActionKind;
 
 /// A pacer that is behind its schedule lets the bots send and receive after this many calls.
 const MAX_PASS_CALL_COUNT: usize = 512;
+/// About 80 MB, and 10 s of one thread's triggers in a flood.
+const MAX_BACKLOG_LENGTH: usize = 1 << 20;
 
 /// How a call chooses its pinned slot.
 #[derive(Clone, Copy)]
@@ -47,6 +49,8 @@ pub(super) struct Pacer {
     clock: Clock,
     /// By region index: the bots on this thread, or all if it has none of them.
     bots: Vec<Vec<Arc<Bot>>>,
+    /// The triggers that are due and have not been fired, in the order of their times.
+    backlog: VecDeque<Trigger>,
     /// Retries, re-pins, redundant triggers and preloaded ids, by time, intent number and purpose.
     planned: BTreeMap<(i64, u64, Purpose), PlannedCall>,
     /// The buffer of the next call's id.
@@ -67,6 +71,7 @@ impl Pacer {
             market: run.market.clone(),
             clock: run.generator.clock,
             bots: run.generator.bots.iter().map(select_bots).collect(),
+            backlog: VecDeque::new(),
             planned: BTreeMap::new(),
             intent_id: String::new(),
             random: SmallRng::seed_from_u64(run.header.workload.seed.wrapping_add(thread_index as u64)),
@@ -105,22 +110,45 @@ impl Pacer {
     /// Returns the time of the next call, or `None` at the end of the schedule.
     fn fire_due_calls(&mut self, streams: &mut [Peekable<impl Iterator<Item = Trigger>>]) -> Option<i64> {
         let now_us = self.clock.get_time_us();
+        let next_trigger_us = self.take_due_triggers(streams, now_us);
         let mut call_count = 0;
         loop {
-            let triggers = streams
-                .iter_mut()
-                .enumerate()
-                .filter_map(|(index, stream)| Some((self.header.origin_us + stream.peek()?.time_us, Some(index))));
-            let planned = self.planned.first_key_value().map(|((time_us, ..), _)| (*time_us, None));
-            let (due_at_us, stream_index) = triggers.chain(planned).min()?;
-            if due_at_us > now_us || call_count == MAX_PASS_CALL_COUNT {
-                return Some(due_at_us);
+            let trigger_us = self.backlog.front().map(|trigger| self.header.origin_us + trigger.time_us);
+            let planned_us = self.planned.first_key_value().map(|((time_us, ..), _)| *time_us);
+            let due_at_us = trigger_us.into_iter().chain(planned_us).min();
+            if due_at_us.is_none_or(|time_us| time_us > now_us) || call_count == MAX_PASS_CALL_COUNT {
+                return due_at_us.into_iter().chain(next_trigger_us).min();
             }
             call_count += 1;
-            if let Some(trigger) = stream_index.and_then(|index| streams[index].next()) {
+            if let Some(trigger) = self.backlog.pop_front_if(|_| trigger_us == due_at_us) {
                 self.fire_trigger(&trigger);
             } else if let Some((_, call)) = self.planned.pop_first() {
                 self.fire_call(call);
+            }
+        }
+    }
+
+    /// Fires the due triggers with a high priority, which a bot's own backlog must not delay, and adds the others to
+    /// `backlog`. Returns the time of the next trigger in `streams`.
+    fn take_due_triggers(
+        &mut self,
+        streams: &mut [Peekable<impl Iterator<Item = Trigger>>],
+        now_us: i64,
+    ) -> Option<i64> {
+        let mut call_count = 0;
+        loop {
+            let times_us = streams.iter_mut().filter_map(|stream| Some((stream.peek()?.time_us, stream)));
+            let (time_us, stream) = times_us.min_by_key(|(time_us, _)| *time_us)?;
+            let due_at_us = self.header.origin_us + time_us;
+            if due_at_us > now_us || call_count == MAX_PASS_CALL_COUNT || self.backlog.len() == MAX_BACKLOG_LENGTH {
+                return Some(due_at_us);
+            }
+            match stream.next()? {
+                trigger if trigger.priority == Priority::High => {
+                    call_count += 1;
+                    self.fire_trigger(&trigger);
+                }
+                trigger => self.backlog.push_back(trigger),
             }
         }
     }

@@ -161,6 +161,10 @@ impl Workload {
         self.topology.get_region_names().map(get_share).collect()
     }
 
+    pub fn has_client_link_faults(&self) -> bool {
+        self.faults.iter().any(|scheduled| scheduled.fault.kind.affects_client_links())
+    }
+
     pub fn get_peak_rate(&self) -> f64 {
         self.phases.iter().map(|phase| phase.rate).fold(0.0, f64::max)
     }
