@@ -45,10 +45,15 @@ pub struct Emulator {
     threads: Vec<JoinHandle<()>>,
 }
 
-/// Returns one per CPU of the process, or else a twelfth of the machine's CPUs. Fewer threads wake less often in total;
-/// more work off the backlog after a stall sooner.
-fn get_worker_count() -> usize {
-    let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from).div_ceil(12);
+/// The heartbeats and pings of about this many executors take half of a CPU.
+const EXECUTORS_PER_WORKER: usize = 16;
+
+/// Returns one per CPU of the process, or else a twelfth of the machine's CPUs and more for many executors. Fewer threads
+/// wake less often in total; more work off the backlog after a stall sooner.
+fn get_worker_count(plan: &Plan) -> usize {
+    let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let get_machine_share =
+        || cpu_count.div_ceil(12).max(plan.ledger_links.len() / EXECUTORS_PER_WORKER).min(cpu_count);
     get_process_cpu_count().unwrap_or_else(get_machine_share).clamp(1, 8)
 }
 
@@ -67,7 +72,7 @@ impl Emulator {
         emulator.paths = Path::create_all(plan);
         emulator.drop_log = Arc::new(DropLog::create(plan.dropped_submissions_path.as_deref())?);
         let mut workers =
-            (0..get_worker_count()).map(|_| emulator.create_worker(plan.seed)).collect::<io::Result<Vec<_>>>()?;
+            (0..get_worker_count(plan)).map(|_| emulator.create_worker(plan.seed)).collect::<io::Result<Vec<_>>>()?;
         emulator.add_datagram_links(plan, &mut workers)?;
         let acceptor = emulator.create_acceptor(plan)?;
         let worker_count = workers.len();
