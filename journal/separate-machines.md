@@ -19,6 +19,46 @@ Five executors, the simulated ledger and one load generator per region each have
 
 Latencies are p99 in ms for us-east / eu-central / ap-northeast, whose floors are 41 / 41 / 76.
 
+## The next runs
+
+The questions are whether five 8-core executors reach 250,000/s, and four groups 500,000/s at the CPU time per intent of one group at 125,000/s.
+`scripts/run_on_machines.py` does a whole run. It was rehearsed only on one machine, with two groups, TLS, two relays and four generators on addresses of a network namespace.
+
+A link of the test network carries 1.5 to 2 Gbit/s. By arithmetic, with 1.2 copies per intent:
+
+| Gbit/s at the ledger | 250,000/s, one group | 500,000/s, four groups |
+| --- | --- | --- |
+| Submissions | 3.0 | 6.0 |
+| The same through receivers | 0.45 | 0.9 |
+| Feed | 0.9 | 1.8 |
+| The same through relays | 0.2 | 0.35 |
+
+So each executor gets a receiver on its own machine, which verifies nothing, and each group a relay. The checker verifies every signature. A receiver's CPU time is printed, and is not in its executor's figure.
+The bots send about 600 bytes per intent, so a generator takes 70,000/s with room to spare.
+
+Put the executors and generators into three sites with round trips of 80, 150 and 230 ms, and the ledger and relays into a fourth without a delay. Build with `cargo build --release --package quorate`, copy the binary and this
+repository to every machine, and run this on all of them at once. `HOST` is each machine's own name, and a machine may have several roles.
+
+```sh
+sysctl -q -p deploy/sysctl.conf
+run() {
+  scripts/run_on_machines.py --host "$HOST" --binary bin/quorate --data-dir /var/tmp/run --output-dir results \
+    --topology topologies/global.toml --workload workloads/capacity.toml --duration-s 10 --ledger ledger "$@"
+}
+# One group on 11 machines, at 125,000/s and at 250,000/s.
+run --rate 250000 --executors us1 us2 eu1 eu2 ap1 --relays relay1 \
+  --generators us-east=usbot1,usbot2 eu-central=eubot1 ap-northeast=apbot1
+# Four groups on 33 machines.
+run --rate 500000 --executors us1 us2 eu1 eu2 ap1 us3 us4 eu3 eu4 ap2 us5 us6 eu5 eu6 ap3 us7 us8 eu7 eu8 ap4 \
+  --relays relay1 relay2 relay3 relay4 \
+  --generators us-east=usbot1,usbot2,usbot3,usbot4 eu-central=eubot1,eubot2 ap-northeast=apbot1,apbot2
+```
+
+Executors and the ledger need 8 cores, generators 4 and relays 2. A run takes about 45 s, and the ledger's machine prints it and writes `results/report.json`. Start with `--rate 20000`.
+For caps, use a copy of the workload with `has_caps = true` under `[load]`. The script does not set clocks: the checker bounds each generator's offset, but not the executors'.
+If theirs may be behind, pass that as `--clock-tolerance-ms`. `--executor-argument=--cpus=0-6` leaves a CPU to the receiver and the tunnel.
+Late arrivals behind a congested link also count as `late_send`, as [below](#late-sends).
+
 ## Bugs
 
 | Symptom | Cause | Change | Result |

@@ -56,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--warmup-s", type=float, default=3)
     parser.add_argument("--executor-argument", action="append", default=[], help="as in --executor-argument=--cpus=0-6")
+    parser.add_argument("--clock-tolerance-ms", type=int, default=0, help="see `quorate check --help`")
     parser.add_argument("--data-dir", required=True, type=Path, help="the run deletes what it writes here")
     parser.add_argument("--output-dir", required=True, type=Path, help="gets the logs and the report")
     arguments = parser.parse_args()
@@ -292,6 +293,7 @@ class Machine:
         exit_code = self.start_process(
             "check",
             *("check", *(self.directory / "files").glob("*.history"), "--ledger-dir=ledger", "--exclusive"),
+            f"--clock-tolerance-ms={self.arguments.clock_tolerance_ms}",
             *(f"--executor-config=cluster/executors/{self.executors[0][3]}/executor.toml", f"--report={report_path}"),
         ).wait()
         print(log_path.read_text())
