@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import base64
+import contextlib
 import json
 import struct
 import urllib.request
@@ -11,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from quorate import Client, ClientOptions, Custom, InDoubtError, Intent, RejectedError, Submitted
+from quorate import Client, ClientOptions, Custom, FinalAnswer, InDoubtError, Intent, RejectedError, Submitted
 from solders.token import ID as TOKEN_PROGRAM
 from websockets.asyncio.client import connect
 
@@ -63,6 +64,16 @@ async def follow_positions(rpc_url: str, websocket_url: str, mint: str, delegate
                 yield parse_position(change["context"]["slot"], change["value"])
 
 
+async def submit_and_settle(client: Client, intent: Intent) -> FinalAnswer:
+    """Follows an intent that may have landed until its answer is final."""
+    with contextlib.suppress(InDoubtError):
+        return await client.submit(intent)
+    while True:
+        with contextlib.suppress(InDoubtError, RejectedError):
+            return await client.settle(intent.intent_id)
+        await asyncio.sleep(RETRY_DELAY_S)
+
+
 class Keeper:
     def __init__(self, client: Client, arguments: argparse.Namespace) -> None:
         self.client, self.arguments = client, arguments
@@ -105,9 +116,9 @@ class Keeper:
         intent_id = f"sweep/{address}/{allowance}/{attempt}"
         try:
             intent = Intent(intent_id, action, window_ms=WINDOW_MS, min_solana_slot=position.slot)
-            answer = await self.client.submit(intent)
-        except (RejectedError, InDoubtError) as error:
-            if isinstance(error, RejectedError) and not error.is_transient:
+            answer = await submit_and_settle(self.client, intent)
+        except RejectedError as error:
+            if not error.is_transient:
                 raise
             print(json.dumps({"intent_id": intent_id, "error": str(error)}), flush=True)
             return False
