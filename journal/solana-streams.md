@@ -57,6 +57,22 @@ A new follower takes over when its snapshot is complete, so the accounts that bo
 ## Measurements
 
 [Solana](../docs/solana.md#measurements) has the keeper's figures. The mean sweep landed 1.16, 1.23 and 1.54 blocks after its change, and the direct bot's 1.00 to 1.03. With the nearest executor killed and one stream cut, it was 2.01 to 2.21.
-An executor held 427 to 439 MiB. With 5,000 changes per second the validator closed the keeper's WebSocket, so that run has no figures.
+An executor held 427 to 439 MiB. With 5,000 changes per second the keeper's WebSocket was closed, so that run has no figures.
+
+### Forks
+
+`run_forks.py --geyser-plugin` gives each of five validators the plugin, and adds two keepers over 400 accounts. The load average was 60 to 250. No run had a wrong answer or a second sweep.
+
+| consensus | slots; skipped; abandoned blocks seen | transfers: landed; refused; only 503s | sweeps |
+| --- | --- | --- | --- |
+| Alpenglow | 436; 86; 1 | 1,680; 0; 0 | 724 landed, none refused |
+| Tower, three runs | 313 to 361; 48 to 64; 21 to 33 | 1,307 to 1,429; 4 to 20; 252 to 395 | The check failed, as described below |
+| Tower, with the corrected keeper, on a starved machine | 139; 43; 11 | 1,112; 81; 147 | 327 landed, and 28 attempts were refused |
+| Tower without streams and keepers | 241; 31; 8 | 1,504; 12; 64 | |
+
+Under Tower, 11 to 23% of the transfers got only 503s, against 4% in the one run without streams and keepers. The codes of one run were `overloaded`, `ledger_unavailable`, `stale_feed` and `no_quorum`. The cause of the difference was not isolated.
+
+In those three runs the vault had sweeps whose signatures no keeper had printed. One run was traced: the SDK had kept resending to the executor whose validator had exited, until its timeout of 60 s, and the keeper
+then dropped the id. That executor had told its clients that it was healthy. It now reports `is_slow` while its node trails the quorum's pin by over three blocks, and the keeper settles an id in doubt.
 
 Not run: a provider, the upstream plugin with this client, and a public cluster's volume.

@@ -13,7 +13,8 @@ use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_spending::SpendingReporter;
 use quorate_types::{Backoff, ExecutorIndex, ExecutorSet, Slot};
 use quorate_wire::{
-    CatchUpRequest, Delivery, Frame, GapMessage, HealthStatus, LogRecord, Message, NodeState, Reply, Ticket,
+    CatchUpRequest, Delivery, Frame, GapMessage, HealthStatus, LogRecord, MAX_FEED_LAG_SLOTS, Message, NodeState,
+    Reply, Ticket,
 };
 
 use crate::admission::PathMonitor;
@@ -439,8 +440,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let is_suspected = suspecting.len() >= cluster.get_quorum_size() || view.is_quorum_distant;
         let has_quorum = cluster.find_quorum_delay_us(view.inactive | unreached).is_some();
         let path = self.node.quorum_path.load().unwrap_or_default();
+        let pin_slot = self.tracker.choose_pin_slot();
+        // Without receipts, only its own node lets an executor pin a strategy and see a landing.
+        let lacks_node = self.node.driver.get_ledger_delay().lacks_receipts && own_slot + MAX_FEED_LAG_SLOTS < pin_slot;
         NodeState {
-            pin_slot: self.tracker.choose_pin_slot(),
+            pin_slot,
             newest_slot: peer_slots.fold(own_slot, Slot::max),
             retention_watermark: self.publish_client_watermark(),
             checkpoint: self.node.get_checkpoint(),
@@ -454,6 +458,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             is_slow: cluster.find_quorum_delay_us(view.inactive).is_some()
                 && (!has_quorum
                     || !view.has_cluster_time
+                    || lacks_node
                     || (path.has_link_congestion || is_suspected) && !path.has_cpu_congestion),
         }
     }

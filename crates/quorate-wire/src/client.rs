@@ -22,7 +22,8 @@ pub struct NodeState {
     /// This executor and the active peers that hear it form a quorum.
     pub has_quorum: bool,
     pub is_stopped: bool,
-    /// This executor hears a quorum, but its own requests or votes are delayed, and not by a general overload.
+    /// This executor hears a quorum, but its own requests or votes are delayed, and not by a general overload. On
+    /// Solana it also holds while its node trails the quorum's.
     pub is_slow: bool,
     pub document_version: u64,
     /// It is an active, synced member, and would count as one after a restart. A replacement needs a quorum of such peers.

@@ -157,3 +157,17 @@ fn ingress_whose_node_omits_a_landing_answers_before_the_expiry() {
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     finish_run(&mut world);
 }
+
+#[test]
+fn executor_without_its_node_turns_clients_to_its_peers() {
+    let chain = ChainSettings { skip_fraction: 0.0, fork_fraction: 0.0, queued_fraction: 0.0, ..CHAIN };
+    let mut world =
+        start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 32, ..create_settings() });
+    let fault = world.apply_fault(FaultKind::LedgerPartition.with_targets([A]));
+    world.run_for(1_500 * MS);
+    assert_eq!(ALL.map(|index| world.find_node_state(index).unwrap().is_slow), [true, false, false, false, false]);
+    world.undo_fault(fault);
+    world.run_for(1_500 * MS);
+    assert!(!world.find_node_state(A).unwrap().is_slow);
+    finish_run(&mut world);
+}
