@@ -72,8 +72,8 @@ pub struct NodeSettings {
     pub max_live_count: u64,
     /// So many closed intents do not count toward that.
     pub max_closed_count: usize,
-    /// While this many records of a shard await their sync, it starts no termination and restores no intent. They take about
-    /// 2 MB, and 40 MB with the longest ids and labels.
+    /// While its share of this many records awaits a sync, a shard starts no termination and restores no intent. They take
+    /// under half of the log's queue even with the longest ids and labels.
     pub log_backlog_count: usize,
     /// The most damaged records in one round of the repair.
     pub repair_batch_size: usize,
@@ -96,7 +96,7 @@ impl NodeSettings {
             max_pin_age_slots: MAX_PIN_AGE_SLOTS,
             max_live_count: 400_000,
             max_closed_count: 2_000_000,
-            log_backlog_count: 16_384,
+            log_backlog_count: 65_536,
             repair_batch_size: 65_536,
             min_history_count: 1 << 20,
             min_gap_count: 1 << 20,

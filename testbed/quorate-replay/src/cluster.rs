@@ -85,6 +85,12 @@ impl ReplayCluster {
         Ok(cluster)
     }
 
+    /// Loses every later copy on its way to the ledger. Returns the slots by which a refusal follows a landing.
+    pub fn drop_transactions(&mut self) -> u64 {
+        self.executors.iter().for_each(|executor| executor.node.get_driver().drops_transactions.set(true));
+        self.executors[0].node.get_cluster().settings.lifetime_slots + 2
+    }
+
     pub fn get_time_us(&self) -> u64 {
         self.clock.get_time_us()
     }

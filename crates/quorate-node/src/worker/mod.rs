@@ -211,7 +211,8 @@ impl<D: Driver> ShardWorker<D> {
     }
 
     fn has_log_backlog(&self) -> bool {
-        self.log_queue.get_record_count() + self.shard.effects.log_records.len() >= self.node.settings.log_backlog_count
+        self.log_queue.get_record_count() + self.shard.effects.log_records.len()
+            >= self.node.settings.log_backlog_count.div_ceil(self.node.settings.shard_count)
     }
 
     fn admit_or_block_input(&mut self, input: ShardInput<D::Waiter>) {
