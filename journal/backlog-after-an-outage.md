@@ -26,21 +26,57 @@ The power loss's 195 are in its second second, in which the start ends. The firs
 
 [An earlier attempt](bug-random-workload-misses.md#after-bandwidth-caps) tried the second change alone, and dropped it because it did not end the misses. It lacked the first.
 
-## On processes the target is missed
+The scale multiplies the costs but not the queue's rates, so a smaller scale throttles less.
 
-Three runs of the first 38 s of `outages.toml` on 9ca1a269, with 32 vCPUs and no AVX-512. None had a violation, and the bots and the emulator were saturated in all.
+## On processes that was not enough
 
-| Missed with a quorum, of 2,278,288 | Pending 2 s after the end | vCPUs that the host withheld |
+Three runs of the first 38 s of `outages.toml` on 9ca1a269, with 32 vCPUs and no AVX-512, missed 487,911 to 778,660 of 2,278,288 triggers with a quorum, and ended with about a million intents pending.
+0.4.0 had missed 7,000 to 80,000.
+
+A trace of each executor's metrics by second, on a busy machine, showed a collapse and not a slow drain:
+
+| Seconds after the executors were ready | 1 | 3 | 5 | 7 | 9 | 12 to 24 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unfinished in us-east-2, thousands | 37 | 96 | 167 | 265 | 348 | 435 to 478 |
+| Refusals per second, thousands | 0 | 10 | 11 | 12 | 2 | 0 to 1 |
+| Landings per second, thousands | 52 | 46 | 26 | 0 | 0 | 0 |
+
+Refusals never passed 12,000/s, while the bots resent 40,000/s, and they stayed at zero after the load had ended. The profile had page faults for 6 kB per intent (2.9 GB in all), the splitting of batches, and the renewal of
+every log record in every second. I did not isolate why nothing finished at the end.
+
+## Refusals in batches
+
+| Change | Why |
+| --- | --- |
+| A batch stays one through closes, proposals and the refusal. Its members differ only in the request that the refusal names, and a message that names another splits them. | A close dissolved every batch, at the moment when the cluster had the most to do. |
+| Expired requests form batches whatever their pins, and wait up to 20 ms for each other. | After a power loss nearly all of the backlog arrives that way, as resends. |
+| A peer makes a batch of the unknown intents in a question for closes. It has no requests for them. | Forwarding the requests first would cost up to 1.2 kB each. |
+| Equal steps of single intents share a message. | One peer that holds the members apart would split the batch everywhere. |
+| A resend joins its member's batch as a client. | Each resend split one member off, and made it an initiator of its own. |
+| A checkpoint renews 1,024 records and a sixteenth of what its epoch has appended, and truncates only before the oldest one that it still needs. | Renewing all stalled the shard every second, and one append of the whole backlog could exceed the log's queue, which ends the process. |
+| Terminations, deferred input and restored intents wait while 65,536 records await their sync. | A start closed its whole backlog in one append too. |
+
+They landed together, so only their sum was measured on processes. `quorate-replay --drops-transactions` gives the CPU time of the shard and the codec, in us per intent and executor, in one run each on a busy machine:
+
+| Batch size | Landed | Voted on, and then refused |
 | --- | --- | --- |
-| 778,660 | 1,046,603 | 3.2 |
-| 487,911 | 836,678 | 0.3 |
-| 764,582 | 957,824 | 2.7 |
+| 1.6 | 8.9 | 19.1 |
+| 5.1 | 7.1 | |
+| 15.1 | | 9.7 |
 
-0.4.0 missed 7,000 to 80,000 in earlier runs. I ran neither it nor the parent commit beside these, so the changes above have no measured gain on processes, and a loss is not ruled out.
+So the refusal's own steps cost about as much as a landing. A batch keeps the size that it had, which is small below 60,000/s.
 
-The executors were ready 2.3 to 3.0 s after the power returned, and second 10 had no miss. Misses began again at second 11 and grew. About as many intents were pending at the end as the three outages had
-offered, so their refusals hardly progress under load. Not traced. The suspects are the bots' resends of every pending id, each of which makes another executor an initiator, and refusals that run without batches.
+On the quiet machine, one run of the whole `outages.toml` then missed 5,611 of 2,397,863 triggers with a quorum, and left none pending. Refusals reached 62,000/s, and the largest executor took 1.1 GB.
 
-## Limits
+## Wrong guesses
 
-The scale multiplies the costs but not the queue's rates, so a smaller scale throttles less. With even regions at a scale of 0.02, 7% still missed after the pause. The only quorum of three still misses while it finishes an outage's intents.
+- With a budget by cost, a backlog let six times as many intents start their terminations, and a flood in the simulator landed 19,600 instead of over 21,000. Under a backlog the budget counts intents again.
+- A new batch had its deadline before its first request, so that request counted as a resend and was not stored. Seven tests found it.
+- Three scripted tests passed with their mutations. The first member of a group gets its own message, so a missing comparison shows only when the deviating member shares a message with an earlier one.
+
+## Not done
+
+- Restored intents and settlements run alone. A power loss leaves only the intents that were under way, so the first are few unless it meets a backlog.
+- A resend at another executor still makes that a second initiator, after one reply timeout.
+- The model of batches has no closes. The simulator's seeds and two mutations check them.
+- The simulator charges a member of a batch as much as a single intent, so its only quorum of three still misses while it finishes an outage's intents.

@@ -72,12 +72,41 @@ And builds no longer wait up to 2.5 ms for further ones, because that added to t
 - No random seed of 200 noticed that a recovering peer heard only of a batch's first member. That has a scripted test.
 - A profile of a real cluster on a machine with compilers showed nothing: the bots lagged by seconds.
 
+## What splits batches
+
+Counters in a temporary build, on the quiet machine without AVX-512. The mix is that of `surge.toml`, with caps, at a steady rate. Each row is one run, and the counts are per 1,000 intents and executor.
+
+| Load | Missed | Size at the start | Finished alone | Splits by a second ingress's request | Splits by a record: open, finished | Steps |
+| --- | --- | --- | --- | --- | --- | --- |
+| `capacity.toml` at 170,000/s, without caps | None | 24.5 | 11 | 0 | 10, 33 | 471 |
+| The mix at 100,000/s | None | 16.4 | 43 | 21 | 5, 14 | 1,076 |
+| The mix at 130,000/s | 16% | 14.4 | 71 | 20 | 11, 22 | 1,501 |
+
+**Wrong guess:** that retried and contested ids dissolve the batches of `surge.toml`. Each takes only itself out, and 93 to 96% finish in a batch. The splits that grew with the load came from repeated records, which had one message per
+member. Records, reservations and queries now have batch messages, also for an executor that has not built the members. Members now leave from the last to the first, because the first leaves by moving all others.
+
+An executor whose look-ups are deferred now forms batches too. Their members wait for their results together, for at most 2 ms after the first.
+
+In the replay with caps and batches of 10, no function takes over 4.5% of the shard's and the codec's time. Decoding requests takes 5%, decoding the other messages 5%, and encoding log records about 8%.
+
+## Dividing the builds
+
+New York's executors were in the nearest quorum of 85% of the intents, and Frankfurt's of 55%. **Wrong guess:** that evening this out needs Tokyo, and so 117 ms. A New York ingress with both executors of Frankfurt
+has its certificate only 0.25 ms later than with its neighbor and one of them. That gives 70% for all four.
+
+The right mix depends on where the triggers are, so the ingress chooses, from the builds that it has seen, and names the builders in its batch's tie breaker. It does so only while backups are deferred.
+
+| The mix at 130,000/s, with five workers in New York and four in Frankfurt | Missed, two runs | The busiest executor, us |
+| --- | --- | --- |
+| The nearest quorum | 3.5 and 7.0% | 41, 40 |
+| Equal shares | 8.5 and 9.6% | 39, 40 |
+
+Equal shares overloaded the smaller executors. A build therefore counts as 16 ms plus its executor's backlog.
+
 ## Not done
 
 - **The network lock remains.** It is held for 2.6 us per intent instead of the 4.1 that an earlier profile showed on another machine, so it fills at about 380,000/s, or 280,000/s with caps. Decoding requests is only
   a quarter of it. The next step is a lock per link, which needs a socket per peer.
-- **An executor that needs a disk read or a peer's word for each new key forms no batches,** and its single votes split those of its peers. That happens while it copies a long history, and past the filters' memory.
-  Its members could wait for their look-ups together.
-- **Spreading the signatures.** New York signs 85% of the intents and Tokyo 20 to 30%. An even share needs Frankfurt's and Tokyo's triggers to use each other's votes, which takes
-  117 ms instead of 41 and 77, for half of all triggers. On one machine the CPU plan has the same effect.
+- **Tokyo as a builder for New York.** It would lower the other four's share from 70 to 60%, and cost those triggers 35 ms. Frankfurt would then have to wait 190 ms for the landing's report, close to its last chance to build,
+  so an overload would add two builds to each of them.
 - **One event per batch.** Events cost about 0.3 us per intent, and admission and explanations need them by key.

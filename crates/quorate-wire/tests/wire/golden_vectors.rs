@@ -12,11 +12,11 @@ use quorate_types::{
     Signature, TokenId,
 };
 use quorate_wire::{
-    AccountId, AccountPage, CatchUpReply, CatchUpRequest, Claim, ClaimedRange, CloseQuery, Coverage, EpochStatus,
-    Frame, HeaderCodec, Heartbeat, HeartbeatExtension, IntentTerms, LandedSum, LandingReport, LogRecord, Message,
-    PersistentState, Phase, PinReport, RequestSummary, Reservation, Selection, SpendingLoss, SpendingRecord,
-    SpendingReport, SpentUnits, StopHistory, StopStatus, StorePosition, SumPosition, TransferReply, TransferRequest,
-    VoteCheck, decode_frame, encode_value,
+    AccountId, AccountPage, BatchMessage, CatchUpReply, CatchUpRequest, Claim, ClaimedRange, CloseQuery, Coverage,
+    EpochStatus, Frame, HeaderCodec, Heartbeat, HeartbeatExtension, IntentTerms, LandedSum, LandingReport, LogRecord,
+    Message, PersistentState, Phase, PinReport, RefusalStep, RequestSummary, Reservation, Selection, SharedValue,
+    SpendingLoss, SpendingRecord, SpendingReport, SpentUnits, StopHistory, StopStatus, StorePosition, SumPosition,
+    TransferReply, TransferRequest, VoteCheck, decode_frame, encode_value,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -167,6 +167,30 @@ pub fn list_frames() -> Vec<Frame> {
         Message::Claim { terms: TERMS, check, claim: create_claim().into(), is_issuer: true },
         Message::NoClaim { terms: TERMS, is_scarce: true },
         Message::Reservations { key, author, claims: vec![(check, number)] },
+        Message::Batch(BatchMessage::RefusalSteps {
+            kind: TERMS.kind,
+            deadline_ms: TERMS.deadline_ms,
+            step: Box::new(RefusalStep::Proposal {
+                view: create_proposal().view,
+                value: SharedValue { reason: create_proposal().value.reason, block: create_proposal().value.block },
+            }),
+            members: vec![(key, create_proposal().value.request)],
+        }),
+        Message::Batch(BatchMessage::Queries {
+            needs_records: true,
+            is_ingress: false,
+            query_id: 5,
+            members: vec![key],
+        }),
+        Message::Batch(BatchMessage::Records {
+            kind: TERMS.kind,
+            deadline_ms: TERMS.deadline_ms,
+            author,
+            record: Box::new(create_record()),
+            claim: Some(number),
+            members: vec![(key, create_version(1))],
+        }),
+        Message::Batch(BatchMessage::Reservations { author, claim: number, members: vec![(key, check)] }),
     ];
     let mut heartbeat = Heartbeat {
         phase: Phase::Active,
