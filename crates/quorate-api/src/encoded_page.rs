@@ -6,13 +6,25 @@ use prost::encoding::{DecodeContext, WireType, skip_field};
 use prost::{DecodeError, Message};
 
 use crate::error::{ApiError, ErrorCode};
-use crate::proto::OutcomePage;
+use crate::proto::{OutcomePage, StoredOutcome};
+
+/// The field `OutcomePage.outcomes`.
+const OUTCOMES: u32 = 1;
 
 /// The message type of `StreamOutcomes` in the generated service.
 #[derive(Clone, Debug, Default)]
 pub struct EncodedOutcomePage(Bytes);
 
 impl EncodedOutcomePage {
+    /// Encodes `header` with `rows` before its own. Each row is freed while it is in the cache.
+    pub fn from_rows(header: OutcomePage, rows: impl ExactSizeIterator<Item = StoredOutcome>) -> Self {
+        const USUAL_ROW_BYTES: usize = 320;
+        let mut bytes = Vec::with_capacity(rows.len() * USUAL_ROW_BYTES + header.encoded_len());
+        rows.for_each(|row| prost::encoding::message::encode(OUTCOMES, &row, &mut bytes));
+        header.encode_raw(&mut bytes);
+        Self(bytes.into())
+    }
+
     pub fn to_page(&self) -> Result<OutcomePage, ApiError> {
         OutcomePage::decode(&self.0[..]).map_err(|error| ErrorCode::Unreachable.with_message(error))
     }
@@ -57,7 +69,6 @@ impl Message for EncodedOutcomePage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::proto::StoredOutcome;
 
     #[test]
     fn wire_form_is_that_of_the_page() {
@@ -65,6 +76,8 @@ mod tests {
         let page = OutcomePage { outcomes, next_cursor: "next".into(), position: 3, ..Default::default() };
         let bytes = page.encode_to_vec();
         assert_eq!(EncodedOutcomePage::from(page.clone()).encode_to_vec(), bytes);
+        let header = OutcomePage { outcomes: Vec::new(), ..page.clone() };
+        assert_eq!(EncodedOutcomePage::from_rows(header, page.outcomes.iter().cloned()).encode_to_vec(), bytes);
         assert_eq!(EncodedOutcomePage::decode(&bytes[..]).unwrap().to_page().unwrap(), page);
         assert!(EncodedOutcomePage::decode(&bytes[..9]).unwrap().to_page().is_err());
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
-use quorate_api::{ApiError, ErrorCode, parse_intent_id};
+use quorate_api::{ApiError, EncodedOutcomePage, ErrorCode, parse_intent_id};
 use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, Slot, TokenId};
 use tokio::time::Instant;
 
@@ -24,23 +24,36 @@ pub(crate) const PAGE_INTERVAL: Duration = Duration::from_secs(5);
 /// A stream formats this many pages at once, because that takes longer than their reads.
 const MAX_FORMATTED_PAGE_COUNT: usize = 3;
 
+/// The form in which a reader returns its pages.
+pub(crate) trait FormattedPage: Send + 'static {
+    fn from_rows(header: OutcomePage, rows: impl ExactSizeIterator<Item = StoredOutcome>) -> Self;
+}
+
+impl FormattedPage for OutcomePage {
+    fn from_rows(header: OutcomePage, rows: impl ExactSizeIterator<Item = StoredOutcome>) -> Self {
+        Self { outcomes: rows.collect(), ..header }
+    }
+}
+
+impl FormattedPage for EncodedOutcomePage {
+    fn from_rows(header: OutcomePage, rows: impl ExactSizeIterator<Item = StoredOutcome>) -> Self {
+        Self::from_rows(header, rows)
+    }
+}
+
 /// A page without its rows, and the outcomes that become them.
 struct UnformattedPage(OutcomePage, Vec<(u64, Outcome)>);
 
 impl UnformattedPage {
-    async fn format_rows<T: From<OutcomePage> + Send + 'static>(
-        self,
-        service: &Arc<Service>,
-        caller: &Caller,
-    ) -> Result<T, ApiError> {
+    async fn format_rows<T: FormattedPage>(self, service: &Arc<Service>, caller: &Caller) -> Result<T, ApiError> {
         let Self(page, outcomes) = self;
         if outcomes.is_empty() {
-            return Ok(page.into());
+            return Ok(T::from_rows(page, std::iter::empty()));
         }
         let format = move |service: &Service| {
             let (names, executor_names) = (service.update_names(), &service.settings.executor_names);
             let rows = outcomes.iter().map(|(_, outcome)| names.describe_outcome(outcome, executor_names));
-            Ok(OutcomePage { outcomes: rows.collect(), ..page }.into())
+            Ok(T::from_rows(page, rows))
         };
         service.run_read(caller, format).await
     }
@@ -104,7 +117,7 @@ impl OutcomeReader {
 
     /// Returns the pages in order: the first at once, and each later one after at most [`PAGE_INTERVAL`]. Tasks read and format them,
     /// so that a consumer that stalls holds none of its token's permits.
-    pub fn into_pages<T: From<OutcomePage> + Send + 'static>(mut self) -> impl Stream<Item = Result<T, ApiError>> {
+    pub fn into_pages<T: FormattedPage>(mut self) -> impl Stream<Item = Result<T, ApiError>> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(MAX_FORMATTED_PAGE_COUNT);
         tokio::spawn(async move {
             let mut wait = Duration::ZERO;

@@ -1,7 +1,7 @@
 //! `quorate outcomes`: exports the outcomes for bookkeeping.
 
 use std::collections::HashSet;
-use std::io::{BufWriter, ErrorKind, Write};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -16,7 +16,7 @@ use crate::reports::{ClusterExport, ExportFilter, ExportFormat, OutcomeWriter};
 const INCOMPLETE_EXIT_CODE: u8 = 3;
 /// An id of `--ids` has no outcome.
 const UNUSED_EXIT_CODE: u8 = 4;
-const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
+const PIPE_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct PeriodArguments {
@@ -107,14 +107,16 @@ pub fn report_gaps(source: &ClusterExport, unused_ids: &[String]) -> ExitCode {
 pub async fn run(Arguments { client, period, ids, format }: Arguments) -> anyhow::Result<ExitCode> {
     let intent_ids = ids.as_deref().map(read_ids).transpose()?;
     let mut source = period.select_source(&client, intent_ids.as_deref()).await?;
-    let mut writer = OutcomeWriter::new(BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, std::io::stdout()), format)?;
+    // It fails unless the output is a pipe, whose default size costs two context switches per 140 rows.
+    _ = rustix::pipe::fcntl_setpipe_size(std::io::stdout(), PIPE_BYTES);
+    let mut writer = OutcomeWriter::new(std::io::stdout(), format)?;
     let result = match intent_ids {
         Some(intent_ids) => source.read_ids(&intent_ids, &mut |row| writer.write_outcome(row)).await,
         None => source.read_period(&mut |row| writer.write_outcome(row)).await.map(|()| Vec::new()),
     };
     // The rows before an error are true.
-    let flushed = writer.flush();
-    let unused_ids = match result.and_then(|unused_ids| Ok(flushed.map(|()| unused_ids)?)) {
+    let flushed = writer.finish();
+    let unused_ids = match result.and_then(|unused_ids| Ok(flushed.map(|_| unused_ids)?)) {
         // The reader, such as `head`, has closed the pipe.
         Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             source.add_gap("its reader has closed the pipe");

@@ -1,7 +1,7 @@
 //! Outcomes as JSON lines or CSV.
 
-use std::collections::VecDeque;
 use std::io::{self, Write};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 
 use jiff::Timestamp;
@@ -40,12 +40,13 @@ const BATCH_ROW_COUNT: usize = 4096;
 /// Formatting takes longer than receiving, so this many batches are formatted at once.
 const MAX_PENDING_BATCH_COUNT: usize = 4;
 
-/// Formats the rows on other threads, and writes them in their order.
-pub struct OutcomeWriter<W: Write> {
-    output: W,
+/// Formats the rows on other threads, and writes them in their order on a further one.
+pub struct OutcomeWriter<W> {
     format: ExportFormat,
     rows: Vec<StoredOutcome>,
-    pending_batches: VecDeque<JoinHandle<io::Result<Vec<u8>>>>,
+    pending_batches: SyncSender<JoinHandle<io::Result<Vec<u8>>>>,
+    /// `None` once its error has been returned.
+    output_thread: Option<JoinHandle<io::Result<W>>>,
 }
 
 /// Puts an apostrophe before text that a spreadsheet would read as a formula, a number, a date or a truth value. Text
@@ -99,35 +100,43 @@ fn format_batch(rows: Vec<StoredOutcome>, format: ExportFormat) -> io::Result<Ve
     Ok(bytes)
 }
 
-impl<W: Write> OutcomeWriter<W> {
+impl<W: Write + Send + 'static> OutcomeWriter<W> {
     pub fn new(mut output: W, format: ExportFormat) -> io::Result<Self> {
-        if let ExportFormat::Csv = format {
-            writeln!(output, "{}", CSV_COLUMNS.join(","))?;
-        }
-        Ok(Self { output, format, rows: Vec::new(), pending_batches: VecDeque::new() })
+        let (pending_batches, batches) = sync_channel::<JoinHandle<io::Result<Vec<u8>>>>(MAX_PENDING_BATCH_COUNT);
+        let output_thread = std::thread::Builder::new().spawn(move || {
+            if let ExportFormat::Csv = format {
+                writeln!(output, "{}", CSV_COLUMNS.join(","))?;
+            }
+            for thread in batches {
+                output.write_all(&thread.join().expect("formatting does not panic")?)?;
+            }
+            output.flush().map(|()| output)
+        })?;
+        Ok(Self { format, rows: Vec::new(), pending_batches, output_thread: Some(output_thread) })
     }
 
+    /// Fails some batches after a write has failed.
     pub fn write_outcome(&mut self, outcome: StoredOutcome) -> io::Result<()> {
         self.rows.push(outcome);
-        if self.rows.len() < BATCH_ROW_COUNT { Ok(()) } else { self.start_batch(MAX_PENDING_BATCH_COUNT) }
+        if self.rows.len() < BATCH_ROW_COUNT { Ok(()) } else { self.start_batch() }
     }
 
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.start_batch(0)?;
-        self.output.flush()
+    /// Writes the remaining rows, and returns the output.
+    pub fn finish(mut self) -> io::Result<W> {
+        self.start_batch()?;
+        drop(self.pending_batches);
+        join_output_thread(self.output_thread)
     }
 
-    /// Starts to format the collected rows, and writes the oldest batches until `pending_count` are left.
-    fn start_batch(&mut self, pending_count: usize) -> io::Result<()> {
+    fn start_batch(&mut self) -> io::Result<()> {
         let (rows, format) = (std::mem::replace(&mut self.rows, Vec::with_capacity(BATCH_ROW_COUNT)), self.format);
-        self.pending_batches.push_back(std::thread::Builder::new().spawn(move || format_batch(rows, format))?);
-        while self.pending_batches.len() > pending_count
-            && let Some(thread) = self.pending_batches.pop_front()
-        {
-            self.output.write_all(&thread.join().expect("formatting does not panic")?)?;
-        }
-        Ok(())
+        let thread = std::thread::Builder::new().spawn(move || format_batch(rows, format))?;
+        self.pending_batches.send(thread).or_else(|_| join_output_thread(self.output_thread.take()).map(drop))
     }
+}
+
+fn join_output_thread<W>(thread: Option<JoinHandle<io::Result<W>>>) -> io::Result<W> {
+    thread.ok_or_else(|| io::Error::other("an earlier write has failed"))?.join().expect("writing does not panic")
 }
 
 #[cfg(test)]
@@ -136,14 +145,26 @@ mod tests {
 
     #[test]
     fn rows_of_many_batches_keep_their_order() {
-        let (mut bytes, row_count) = (Vec::new(), (MAX_PENDING_BATCH_COUNT + 2) * BATCH_ROW_COUNT + 1);
-        let mut writer = OutcomeWriter::new(&mut bytes, ExportFormat::Json).unwrap();
+        let row_count = (MAX_PENDING_BATCH_COUNT + 2) * BATCH_ROW_COUNT + 1;
+        let mut writer = OutcomeWriter::new(Vec::new(), ExportFormat::Json).unwrap();
         for slot in 0..row_count as u64 {
             writer.write_outcome(StoredOutcome { slot: Some(slot), ..StoredOutcome::default() }).unwrap();
         }
-        writer.flush().unwrap();
+        let bytes = writer.finish().unwrap();
         let rows = serde_json::Deserializer::from_slice(&bytes).into_iter::<serde_json::Value>();
         assert!(rows.map(|row| row.unwrap()["slot"].as_u64().unwrap()).eq(0..row_count as u64));
+    }
+
+    #[test]
+    fn closed_pipe_fails_a_later_row_or_the_finish() {
+        for row_count in [1, (MAX_PENDING_BATCH_COUNT + 3) * BATCH_ROW_COUNT] {
+            let (input, output) = io::pipe().unwrap();
+            drop(input);
+            let mut writer = OutcomeWriter::new(output, ExportFormat::Json).unwrap();
+            let result = (0..row_count).try_for_each(|_| writer.write_outcome(StoredOutcome::default()));
+            assert_eq!(result.is_ok(), row_count == 1, "row_count={row_count}");
+            assert_eq!(result.and(writer.finish()).unwrap_err().kind(), io::ErrorKind::BrokenPipe);
+        }
     }
 
     #[test]
@@ -158,10 +179,10 @@ mod tests {
             ("'a", "''a"),
         ];
         for (intent_id, expected) in cases {
-            let mut bytes = Vec::new();
             let outcome = StoredOutcome { intent_id: Some(intent_id.into()), ..StoredOutcome::default() };
-            let mut writer = OutcomeWriter::new(&mut bytes, ExportFormat::Csv).unwrap();
-            writer.write_outcome(outcome).and_then(|()| writer.flush()).unwrap();
+            let mut writer = OutcomeWriter::new(Vec::new(), ExportFormat::Csv).unwrap();
+            writer.write_outcome(outcome).unwrap();
+            let bytes = writer.finish().unwrap();
             let rows: Vec<_> = csv::Reader::from_reader(&bytes[..]).records().map(Result::unwrap).collect();
             assert_eq!(rows.iter().map(|row| &row[3]).collect::<Vec<_>>(), [expected]);
         }
