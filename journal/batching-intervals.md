@@ -35,3 +35,40 @@ One run of 5 s each on that machine, in thousands landed per second:
 
 The intervals follow the rate of new intents, and not the backlog. A longer wait for a sync counts as a backlog at the peers, so intervals that followed the backlog could sustain themselves at
 the peak rate, whose latency must not change. The rate also shows a cascade after 10 ms, and a recurring backlog only after 100.
+
+The shipped form adds intervals for a shard's passes (0.5 ms), the network's (0.4 ms) and the receipts (1 ms), and lets a worker take 0.5 ms of builds at once.
+
+## The sweep that the host spoiled
+
+140,000/s offered, on a host that withheld up to 7 vCPUs. Each entry is one run: thousands landed per second, and in parentheses the withheld vCPUs.
+
+| Variant | Landed |
+| --- | --- |
+| The shipped intervals | 102 (3.8), 97 (5.1), and 76 (7.2) under `perf` |
+| No intervals | 100 (4.6), 95 (6.4) |
+| Only those of packets, syncs and receipts | 107 (1.4) |
+| Passes of 1.5 and 1 ms, and 1.2 ms of builds | 128 (0.8), 67 (4.7) |
+| Those, with the other intervals doubled | 81 (5.6) |
+| A shard stays with its worker for 2 ms | 104 (3.6) |
+| The network too, and no worker takes a busier shard | 84 (2.7), with the workers idle for 40% of the time |
+| A worker on the gateway's CPU too | 93 (4.5) |
+| Two shards; three | 99 (4.1); 89 (5.6) |
+
+The withheld CPUs explain more than any variant, and **this sweep shows no gain of the intervals.**
+
+**Wrong guess: a saturated executor makes many short passes.** Timers showed about 1,000 passes of the network and 6,000 of the shards per second with no interval at all. A backlog batches
+the passes by itself, so their intervals can save time only below saturation. The intervals of syncs and packets bind there too: the log's writer fell from 4.4 us per offered intent in the five executors
+to 1.5 in the first runs, and was at 2.3 in these.
+
+## The network's lock
+
+In us-east-1 the same timers gave, per landed intent, 16 us of wall time in the shards, 27 for each build and 5.5 in the network's job, which was 55 to 65% busy. The job is 13% of the workers' time, so it becomes
+the limit only from eight workers on, which is an executor with 11 CPUs. Below that, a lock per link would move work between CPUs that are all busy, so it was not built.
+
+A split is more than a socket per peer. The decoder updates the dictionary's acknowledgements that the encoder reads, and the router must pass frames and changes of the membership to the shards in one order. By a profile
+with call graphs, decoding and decryption are 26% of the job, system calls 20%, encoding and encryption 15%, and the caps' reports 14%.
+
+## What is left
+
+No function outside the signature has over 5% of the time. A build costs about 4 us beside its signature, and the gateway 7 us per call and 2 per backup, in equally flat profiles. Not tried: `recvmmsg` for the backups,
+whose system calls are 2% of a gateway's time with 15 bots and 7% with 2,100, and a profile-guided build under this load.

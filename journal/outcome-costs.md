@@ -54,3 +54,28 @@ The lookup threads took another 0.9 to 2.1 us in all runs, probably for the prel
   The command's main thread has 58% of its time, mostly in copies and allocations of the rows' strings. The next step is to send signatures as bytes, and to decode the pages on the formatting threads.
 - **The copy** runs at 1.25 million/s. Each end decodes and encodes every outcome on one thread, and that is the suspect. Sending the stored bytes would avoid it.
 - **Memory** was not measured beside 100 million outcomes.
+
+## Beside 100 million outcomes
+
+The same script with `--rate 100000 --duration-s 12 --preloaded-count 100000000`, without caps, once, on the same kind of machine:
+
+| | |
+| --- | --- |
+| Peak memory of us-east-1 | 827 MB |
+| Refused | 1 of 1.5 million |
+| Log threads, with [the intervals](batching-intervals.md) | 0.60 us per intent |
+| Store, scanner and merges; look-ups; receipts | 2.07; 0.76; 0.39 |
+| Bytes per intent | 461 |
+| An empty disk | It votes after 0.6 s, and has 101.5 million outcomes after 116 s: **0.87 million/s** |
+
+A profile of a copy of 6 million has three threads at about 0.5 us per outcome each: the source, the importer and the store's writer. So even a perfect overlap would stay below 2 million/s, and sending
+the stored bytes would not be enough. The import no longer stops at the start of each segment for the next table; that change was not timed by itself.
+
+## The export, again
+
+**Wrong guess: base58 is half of the executor's time.** That profile came from an incremental build without LTO, in which `five8::encode_64` takes 3,500 ns. With the release profile it takes 164.
+
+| Step | JSON, s per million | CSV |
+| --- | --- | --- |
+| Before | 3.24 and 3.29 | 2.60 and 2.72 |
+| Both ends convert a page beside the connection's thread | 2.49 | 1.93 |
