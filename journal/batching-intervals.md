@@ -62,8 +62,9 @@ to 1.5 in the first runs, and was at 2.3 in these.
 
 ## The network's lock
 
-In us-east-1 the same timers gave, per landed intent, 16 us of wall time in the shards, 27 for each build and 5.5 in the network's job, which was 55 to 65% busy. The job is 13% of the workers' time, so it becomes
-the limit only from eight workers on, which is an executor with 11 CPUs. Below that, a lock per link would move work between CPUs that are all busy, so it was not built.
+In us-east-1 the same timers gave, per landed intent, 16 us of wall time in the shards, 27 for each build and 5.5 in the network's job, which was 55 to 65% busy. Without AVX-512 the job is 13% of the workers' time, so it becomes
+the limit only from eight workers on, which is an executor with 11 CPUs. Below that, a lock per link would move work between CPUs that are all busy, so it was not built. With AVX-512 the builds
+take about a third, and by estimate the job is 19%: it would fill with six workers, as on an 8-core executor. That was not measured, and is the case in which a split should pay.
 
 A split is more than a socket per peer. The decoder updates the dictionary's acknowledgements that the encoder reads, and the router must pass frames and changes of the membership to the shards in one order. By a profile
 with call graphs, decoding and decryption are 26% of the job, system calls 20%, encoding and encryption 15%, and the caps' reports 14%.

@@ -125,3 +125,19 @@ I expected the first step to reach the target, but under load an intent takes tw
 about a hundred small calls the rest. Not built: compiling the package with mypyc, whose checks of argument types would replace the SDK's errors for bad input, and a binding to the Rust SDK. Both need native wheels.
 
 The unchanged TypeScript SDK landed all of 25,000 liquidations/s in five of those six runs, at 58 to 62 µs on 1.5 cores, and all of 15,000 `instructions`/s in three, at 92 to 97 µs.
+
+## Fewer messages for Python
+
+A stream with many calls now gets its replies at most every 5 ms. At 16,000 liquidations/s on a loaded Zen 5, two alternating runs each, an intent took 57 and 58 µs before, and 55 and 54 after. There 20,000/s all landed, at 50 µs.
+It does not reach the target on the slower machine of the previous section, in one run of 3 s each:
+
+| load | landed | µs per intent |
+| --- | --- | --- |
+| Python, 16,000 liquidations/s | all | 63 |
+| Python, 20,000/s | 29% | 64 |
+| The same with `gc.set_threshold(100_000)` | 83% | 58 |
+| Python, 12,000 `instructions`/s | 77% | 100 |
+| TypeScript, 25,000 liquidations/s | all | 58 |
+| TypeScript, 15,000 `instructions`/s | all, with an answer p50 of 267 ms | 94 |
+
+A sampling profile blamed the decoding of answers for 13%, and I suspected base58. Alone, the signature's text takes 0.3 µs and the whole decoding 2.3. The rest still needs native code.
