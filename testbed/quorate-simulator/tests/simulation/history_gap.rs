@@ -161,6 +161,8 @@ fn machines_are_replaced_in_turn_as_fast_as_the_command_permits() {
         assert!(world.try_replace_machine(target));
         world.run_for(SECOND);
     }
+    // A simulated stream has no flow control, so a copy would outlive its source.
+    world.apply_fault(FaultKind::PowerLoss.with_targets(ALL));
     fill_gaps(&mut world);
     for (intent_number, expected) in (0..).zip(outcomes) {
         let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(E) });
