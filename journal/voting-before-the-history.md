@@ -41,6 +41,7 @@ The first version could break the default pins on a chain. An idle cluster's las
 I found that while I read seeds that had failed for another reason.
 
 Seed 8900106 then stopped a cluster for good. The only disk whose checkpoint had reached the gap's end was rolled back, and the other members needed the executor with the gap as a source. The copies from every peer now fill such a gap.
+Seed 35000011 showed that those must count empty disks among the three that have followed the gap's blocks: the empty ones could not start without the executor with the gap.
 
 ## Not covered
 

@@ -32,7 +32,10 @@ impl RecoveryWait {
             Self::SameLedger { foreign } => {
                 format!("the ledger of {} has another genesis hash than this executor's", join_names(foreign))
             }
-            Self::Heartbeats { missing } => format!("waiting for more peers; not heard: {}", join_names(missing)),
+            Self::Heartbeats { missing } => format!(
+                "waiting for more peers; not heard: {}; if their machines have been replaced, run `quorate apply`",
+                join_names(missing)
+            ),
             Self::Replies { missing, failing } if failing.is_empty() => {
                 format!("copying the peers' state; no reply yet from {}", join_names(missing))
             }
