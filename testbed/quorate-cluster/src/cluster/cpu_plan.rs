@@ -27,7 +27,7 @@ const HALF_BATCHED_BOT_COUNT: f64 = 300.0;
 /// The CPUs that the testbed spends on wake-ups, syncs and partial packets at any high rate.
 const BOT_BASE_LOAD: f64 = 0.75;
 const LEDGER_BASE_LOAD: f64 = 0.5;
-const EMULATOR_BASE_LOAD: f64 = 0.8;
+const EMULATOR_BASE_LOAD: f64 = 0.85;
 /// What the pings and the slots on each bot's connections add.
 const BOT_LOAD_PER_BOT: f64 = 0.0005;
 const EMULATOR_LOAD_PER_BOT: f64 = 0.0003;
@@ -148,11 +148,10 @@ impl CpuPlan {
             counts[busiest.map_or(loads.len() - 1, |(index, _)| index)] += 1;
         }
         // An executor starts a worker for each shard and one for the network.
-        let shard_count = counts[..executor_count].iter().map(|worker_count| worker_count - 1).fold(1, usize::max);
-        // With more workers than planned, an executor would leave its gateway one CPU.
-        let loaded_gateways = counts.iter().zip(&io_counts).filter(|(_, io_count)| **io_count > 1);
-        let shard_count =
-            loaded_gateways.map(|(worker_count, _)| (worker_count - 1).max(1)).fold(shard_count, usize::min);
+        let shard_counts = counts[..executor_count].iter().map(|worker_count| (worker_count - 1).max(1));
+        // With more workers than planned, an executor leaves its gateway one CPU, which thousands of bots saturate.
+        let are_all_gateways_loaded = io_counts.iter().all(|io_count| *io_count > 1);
+        let shard_count = if are_all_gateways_loaded { shard_counts.min() } else { shard_counts.max() }?;
         counts.iter_mut().zip(io_counts).for_each(|(count, io_count)| *count += io_count);
         let mut remaining = cpus.0.iter().copied();
         let mut executors = counts.iter().map(|&count| CpuList(remaining.by_ref().take(count).collect())).collect_vec();
