@@ -81,7 +81,8 @@ impl GeyserPlugin for Plugin {
     fn on_load(&mut self, config_path: &str, _is_reload: bool) -> agave::Result<()> {
         let config: serde_json::Value = serde_json::from_slice(&std::fs::read(config_path)?).unwrap_or_default();
         let msg = format!("{config_path} has no grpc.address");
-        let address = config["grpc"]["address"].as_str().ok_or(agave::GeyserPluginError::ConfigFileReadError { msg })?;
+        let address =
+            config["grpc"]["address"].as_str().ok_or(agave::GeyserPluginError::ConfigFileReadError { msg })?;
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
