@@ -94,10 +94,11 @@ def test_strategy_reads_a_watched_account_at_the_pinned_block(cluster: Cluster, 
 
 
 @pytest.mark.tower
-def test_signature_and_confirmed_result_come_before_the_final_answer(cluster: Cluster) -> None:
+@pytest.mark.parametrize("options", [{}, {"transaction_version": 1}], ids=["default", "version_1"])
+def test_signature_and_confirmed_result_come_before_the_final_answer(cluster: Cluster, options: Json) -> None:
     # A transfer below the rent minimum fails, so the confirmed result has an error to show.
     action = build_action([build_transfer(cluster.fee_payer, create_address(), 1)])
-    signed = cluster.submit_intent(action, "wait_ms=60000&wait_for=signature")
+    signed = cluster.submit_intent(action, "wait_ms=60000&wait_for=signature", **options)
     assert signed["status"] == "pending"
     path = f"/v1/intents/{signed['intent_id']}?wait_ms=60000"
     _, confirmed = cluster.call_api(1, f"{path}&wait_for=confirmed")

@@ -15,6 +15,14 @@ const SIGNATURE_SCALAR_RANGE: Range<usize> = 33..65;
 /// The first byte of a version 1 transaction, which ends with its signatures.
 pub const VERSION_1_PREFIX: u8 = 0x81;
 
+/// Returns the position of the signatures in `bytes`, a transaction that this executor built.
+pub fn find_signature_range(bytes: &[u8]) -> Range<usize> {
+    match bytes[0] {
+        VERSION_1_PREFIX => bytes.len() - usize::from(bytes[1]) * size_of::<Signature>()..bytes.len(),
+        count => 1..1 + usize::from(count) * size_of::<Signature>(),
+    }
+}
+
 /// The first 16 bytes of a SHA-256 that identifies a signed transaction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
@@ -47,6 +55,13 @@ impl fmt::Debug for Digest {
 /// The fee payer's Ed25519 signature.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Signature(pub [u8; 64]);
+
+impl Signature {
+    /// Reads the first signature of `signed_bytes`, a transaction that this executor built.
+    pub fn from_transaction(signed_bytes: &[u8]) -> Self {
+        Self(*signed_bytes[find_signature_range(signed_bytes)].first_chunk().expect("a transaction is signed"))
+    }
+}
 
 impl fmt::Debug for Signature {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

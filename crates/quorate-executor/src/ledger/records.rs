@@ -3,7 +3,7 @@
 use quorate_config::ExecutorConfig;
 use quorate_ledger::Submission;
 use quorate_transaction::{Address, SigningKey, build_record_transaction};
-use quorate_types::{GroupId, IntentKey, Slot};
+use quorate_types::{GroupId, IntentKey, Signature, Slot};
 
 use super::LedgerState;
 
@@ -40,7 +40,7 @@ impl LedgerState {
     /// Sends a record once. It has no deadline, and the core repeats it until a block has it.
     pub fn send_record(&self, bytes: &[u8]) {
         // The receipt names the start of the signature, which is the key of no intent.
-        let tag = IntentKey(*bytes[1..].first_chunk().expect("a transaction is signed"));
+        let tag = IntentKey(*Signature::from_transaction(bytes).0.first_chunk().expect("a signature has 64 bytes"));
         self.send_transactions(&[Submission { tag, bytes, deadline_us: u64::MAX }], &|| 0);
     }
 }

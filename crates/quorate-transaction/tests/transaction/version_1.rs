@@ -6,7 +6,7 @@ use quorate_transaction::{
     AccountMeta, Action, Instruction, Limits, MAX_VERSION_1_BYTES, MessageVersion, RefusalReason, TransactionConfig,
     TransactionOptions, compute_action_hash, encode_intent_address, list_lookup_tables, parse_transaction, pin_body,
 };
-use quorate_types::{BuildError, BuiltTransaction, IntentKey, Request};
+use quorate_types::{BuildError, BuiltTransaction, IntentKey, Request, Signature};
 use solana_message::v1;
 
 use crate::fixture::*;
@@ -65,6 +65,7 @@ proptest! {
         let built = builder.build(&create_request(&action, &options), &create_window(&[]))?;
         let transaction = parse_transaction(&built.bytes)?;
         prop_assert_eq!((transaction.message, transaction.signature), (&expected.serialize()[..], built.signature));
+        prop_assert_eq!(Signature::from_transaction(&built.bytes), built.signature);
         for (signature, key) in transaction.signatures.iter().zip(&expected.account_keys) {
             let key = ed25519_dalek::VerifyingKey::from_bytes(key.as_array()).unwrap();
             prop_assert!(key.verify_strict(transaction.message, &signature.into()).is_ok());
