@@ -118,7 +118,7 @@ class Node:
         return int(self.call_method("getBlock", slot, {"transactionDetails": "none", **CONFIRMED})["blockHeight"])
 
     def get_transaction(self, signature: str) -> Any:
-        return self.call_method("getTransaction", signature, {"maxSupportedTransactionVersion": 0, **CONFIRMED})
+        return self.call_method("getTransaction", signature, {"maxSupportedTransactionVersion": 1, **CONFIRMED})
 
     def list_landings(self, intent_id: str) -> list[Json]:
         """A leader that was killed during its slot keeps index entries for a block that it then produces anew without
