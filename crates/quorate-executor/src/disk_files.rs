@@ -9,7 +9,9 @@ use quorate_storage::{
 };
 use quorate_wire::LogRecord;
 
-use crate::fingerprint::{FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_progress};
+use crate::fingerprint::{
+    FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_persistent_state,
+};
 
 pub struct DiskFiles {
     pub log: Log,
@@ -77,7 +79,7 @@ struct OpenedLog {
     records: Vec<LogRecord>,
     /// The log has lost records from this index on.
     gap_index: Option<usize>,
-    /// Those of the progress records that count: the last one on each side of a gap.
+    /// Those of the state records that count: the last one on each side of a gap.
     fingerprints: Vec<StoreFingerprint>,
 }
 
@@ -89,12 +91,12 @@ fn open_log(directory: &DataDirectory, listener: &(impl LogListener + Clone + Sy
         return Ok(OpenedLog { log, records, gap_index: None, fingerprints });
     }
     let salvaged = salvage_log(directory)?;
-    // The gap may hide every later progress. Any other discarded record would count twice.
+    // The gap may hide every later persistent state. Any other discarded record would count twice.
     let discarded = salvaged.discarded.iter().filter_map(|bytes| LogRecord::decode(bytes).ok());
-    let mut records = Vec::from_iter(discarded.filter(is_progress).last());
+    let mut records = Vec::from_iter(discarded.filter(is_persistent_state).last());
     let before_gap = decode_records(&salvaged.before_gap)?;
     let discarded_fingerprint =
-        find_last_fingerprint(&salvaged.discarded).filter(|_| !before_gap.iter().any(is_progress));
+        find_last_fingerprint(&salvaged.discarded).filter(|_| !before_gap.iter().any(is_persistent_state));
     records.extend(before_gap);
     let gap_index = records.len();
     records.extend(decode_records(&salvaged.after_gap)?);

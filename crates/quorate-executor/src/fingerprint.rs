@@ -1,8 +1,8 @@
-//! Ties the log to the history of its outcome store. The log's progress says which outcomes need no copy, which is true
+//! Ties the log to the history of its outcome store. The log's persistent state says which outcomes need no copy, which is true
 //! only of that history.
 //!
 //! A fingerprint is a log record that starts with a zero, which is no version of the protocol's records. One follows every
-//! progress record in the same append, so neither damage nor a truncation leaves a progress without it.
+//! state record in the same append, so neither damage nor a truncation leaves a persistent state without it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -36,9 +36,9 @@ pub fn check_fingerprints(
     records: &[LogRecord],
     has_gap: bool,
 ) -> Result<bool, StorageError> {
-    let floors = records
-        .iter()
-        .map(|record| if let LogRecord::PersistentState(progress) = record { progress.retention_watermark } else { 0 });
+    let floors = records.iter().map(|record| {
+        if let LogRecord::PersistentState(persistent_state) = record { persistent_state.retention_watermark } else { 0 }
+    });
     let retention_watermark = if has_gap { Slot::MAX } else { floors.max().unwrap_or(0) };
     fingerprints.iter().try_fold(true, |is_match, fingerprint| {
         Ok(is_match && store.matches_fingerprint(fingerprint, retention_watermark)?)
@@ -66,16 +66,16 @@ impl FingerprintWriter {
     }
 
     /// Lets `store` drop outcomes below `floor`, but only in the segments that a synced fingerprint covers whole. Between two
-    /// calls the caller updates the fingerprint and syncs a progress.
+    /// calls the caller updates the fingerprint and syncs a persistent state.
     pub fn permit_retention(&self, store: &OutcomeStore, floor: Slot) {
         store.limit_retention(self.checkpoint_count.swap(store.get_synced_count(), Ordering::Relaxed));
         store.set_retention_watermark(floor);
     }
 
-    /// Adds `records` to `batch`, and the last fingerprint if they include a progress. It takes no lock.
+    /// Adds `records` to `batch`, and the last fingerprint if they include a persistent state. It takes no lock.
     pub fn encode_records(&self, records: &[LogRecord], batch: &mut RecordBatch) {
         log_codec::encode_records(records, batch);
-        if records.iter().any(is_progress) {
+        if records.iter().any(is_persistent_state) {
             self.encode_fingerprint(batch);
         }
     }
@@ -90,6 +90,6 @@ impl FingerprintWriter {
     }
 }
 
-pub fn is_progress(record: &LogRecord) -> bool {
+pub fn is_persistent_state(record: &LogRecord) -> bool {
     matches!(record, LogRecord::PersistentState(_))
 }

@@ -104,7 +104,7 @@ impl<D: Driver> Node<D> {
     /// Stores `landings` as a recovery's copy does, without the shards and the log. Returns false unless the recovery has
     /// waited for long. No vote of this executor can land then.
     async fn try_import_landings(&self, block: BlockTime, landings: &mut ShardBatches<Landing>) -> bool {
-        if block.slot <= self.last_logged_slot.load(Ordering::Relaxed) {
+        if block.slot <= self.start.last_logged_slot.load(Ordering::Relaxed) {
             return false;
         }
         let Some(_import_guard) = self.recovery.lock_imports().await else { return false };

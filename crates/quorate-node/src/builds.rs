@@ -108,8 +108,9 @@ impl<D: Driver> Node<D> {
             return requests.iter().map(|_| Err(BuildError::Refused(RefusalReason::Stopped))).collect();
         }
         // The builder measures a pin's age against the feed, which may itself be behind the ledger.
-        let oldest_slot = self.ledger_slot.load(Ordering::Relaxed).saturating_sub(self.settings.max_pin_age_slots);
-        let max_pin_slot = self.max_pin_slot.load(Ordering::Acquire);
+        let oldest_slot =
+            self.slots.ledger_slot.load(Ordering::Relaxed).saturating_sub(self.settings.max_pin_age_slots);
+        let max_pin_slot = self.slots.max_pin_slot.load(Ordering::Acquire);
         let mut results = self.driver.build_transactions(requests);
         let fee_payers = self.fee_payers.load();
         for (result, request) in results.iter_mut().zip(requests) {

@@ -42,7 +42,7 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    /// Syncs the store and the progress. Returns the slot below which the store may then drop outcomes. The progress may
+    /// Syncs the store and the persistent state. Returns the slot below which the store may then drop outcomes. The persistent state may
     /// have a higher floor from a peer, which says only that outcomes may be missing.
     async fn store_checkpoint(&self) -> Slot {
         let coverage = self.create_coverage().await;
@@ -50,7 +50,7 @@ impl<D: Driver> Node<D> {
         // A comparison would bring back a dropped landing of a block that is not verified.
         let view = self.get_view();
         let verified_watermark = view.retention_watermark.min(view.verified_slot + 1);
-        self.store_progress(Some((coverage, outcome_count)), 0).await;
+        self.store_persistent_state(Some((coverage, outcome_count)), 0).await;
         self.checkpoint.store(self.get_checkpoint().max(coverage.checkpoint));
         verified_watermark.min(self.settings.compute_retention_watermark(coverage.followed.slot))
     }
@@ -94,9 +94,9 @@ impl<D: Driver> Node<D> {
         self.get_view().members.contains(self.cluster.get_own_index()).then_some(block)
     }
 
-    /// Syncs the progress with at least these values. Every shard then has its retention watermark,
+    /// Syncs the persistent state with at least these values. Every shard then has its retention watermark,
     /// and so cannot take a dropped outcome for one that never was.
-    pub(super) async fn store_progress(&self, synced: Option<(Coverage, u64)>, retention_watermark: Slot) {
+    pub(super) async fn store_persistent_state(&self, synced: Option<(Coverage, u64)>, retention_watermark: Slot) {
         let create_input = |reply| RouterInput::AppendCheckpoint { synced, retention_watermark, reply };
         self.query_router(create_input).await;
         self.driver.sync_log().await;

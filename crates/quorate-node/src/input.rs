@@ -128,7 +128,7 @@ pub enum RouterInput<W> {
     },
     /// See [`Effects::doubtful_blocks`](quorate_voting::Effects::doubtful_blocks).
     DoubtfulBlock(BlockTime),
-    /// Appends the present progress, raised to these values.
+    /// Appends the present persistent state, raised to these values.
     AppendCheckpoint {
         /// The coverage that a sync of the store has completed, and that sync's count of outcomes.
         synced: Option<(Coverage, u64)>,

@@ -27,7 +27,9 @@ mod pin_reports;
 mod recovery_host;
 mod retention;
 mod router;
+mod slot_bounds;
 mod spending;
+mod start_state;
 mod stop;
 mod worker;
 
@@ -57,7 +59,8 @@ use self::admission::QuorumPath;
 use self::builds::SharedBacklog;
 use self::gap_lookups::GapJobs;
 use self::pin_gate::PinGate;
-use self::pin_reports::ReportedSlots;
+use self::slot_bounds::SlotBounds;
+use self::start_state::StartState;
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeSettings {
@@ -118,24 +121,12 @@ pub struct Node<D> {
     quorum_path: AtomicCell<Option<QuorumPath>>,
     /// Recovery is complete, and the process is not shutting down.
     is_ready: AtomicBool,
-    /// The newest slot that the ledger has reported, which a lagging feed has not delivered yet.
-    ledger_slot: AtomicU64,
-    /// The newest slot from which this executor can build.
-    feed_slot: AtomicU64,
-    /// The fence. It rises only after the shards' queues have the incarnations that it covers.
-    max_pin_slot: AtomicU64,
-    /// See [`LocalStatus::restored_expiry_slot`](quorate_membership::LocalStatus::restored_expiry_slot).
-    restored_expiry_slot: AtomicU64,
+    slots: SlotBounds,
+    start: StartState,
     pin_gate: PinGate,
-    reported_slots: ArcSwap<ReportedSlots>,
     /// See [`NodeState::retention_watermark`].
     client_watermark: AtomicU64,
     backlog: SharedBacklog,
-    has_lost_history: bool,
-    /// See [`PersistentState::is_complete`](quorate_wire::PersistentState::is_complete).
-    is_disk_complete: AtomicBool,
-    /// A recovery that still waits after this slot stores the scanned landings without logging them.
-    last_logged_slot: AtomicU64,
     /// See [`Node::get_checkpoint`].
     checkpoint: AtomicCell<BlockTime>,
     recovery: RecoveryState,
@@ -148,7 +139,7 @@ impl<D: Driver> Node<D> {
     pub fn new(driver: D, cluster: Arc<Cluster>, settings: NodeSettings, replay: &Replay) -> Self {
         let spending = Arc::new(SpendingMeter::new(cluster.get_own_index(), cluster.members.len()));
         replay.spending.iter().for_each(|record| spending.lock_accounts().apply_record(record));
-        if replay.progress.copied_number.is_none() {
+        if replay.persistent_state.transferred_epoch.is_none() {
             spending.lock_accounts().record_loss(quorate_wire::SpendingLoss::OwnDisk);
         }
         let offset_us = driver.measure_wall_offset_us();
@@ -167,18 +158,12 @@ impl<D: Driver> Node<D> {
             shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
             quorum_path: AtomicCell::new(None),
             is_ready: AtomicBool::new(false),
-            ledger_slot: AtomicU64::new(0),
-            feed_slot: AtomicU64::new(0),
-            max_pin_slot: AtomicU64::new(0),
-            restored_expiry_slot: AtomicU64::new(0),
+            slots: SlotBounds::default(),
+            start: StartState::new(&replay.persistent_state),
             pin_gate: PinGate::new(),
-            reported_slots: ArcSwap::default(),
             client_watermark: AtomicU64::new(0),
             backlog: SharedBacklog::default(),
-            has_lost_history: replay.progress.copied_number.is_none(),
-            is_disk_complete: AtomicBool::new(replay.progress.is_complete),
-            last_logged_slot: AtomicU64::new(Slot::MAX),
-            checkpoint: AtomicCell::new(replay.progress.coverage.checkpoint),
+            checkpoint: AtomicCell::new(replay.persistent_state.coverage.checkpoint),
             recovery: RecoveryState::new(replay, settings.min_history_count, settings.min_gap_count),
             gap_jobs: GapJobs::new(),
             spending,
@@ -222,7 +207,7 @@ impl<D: Driver> Node<D> {
     /// Returns a slot at or after every landing that any executor has answered before the monotonic `time_us`. It is `None`
     /// until a quorum has reported that.
     pub fn find_min_pin_slot(&self, time_us: u64) -> Option<Slot> {
-        self.reported_slots.load().find_min_pin_slot(time_us, self.cluster.get_quorum_size())
+        self.slots.reported_slots.load().find_min_pin_slot(time_us, self.cluster.get_quorum_size())
     }
 
     pub fn is_ready(&self) -> bool {
@@ -231,7 +216,7 @@ impl<D: Driver> Node<D> {
 
     /// Returns whether the disk was empty or damaged at the start.
     pub fn has_lost_history(&self) -> bool {
-        self.has_lost_history
+        self.start.has_lost_history
     }
 
     /// Rejects all further calls of clients. Returns whether any were accepted before.
@@ -280,7 +265,7 @@ impl<D: Driver> Node<D> {
 
     fn restore_intents(&self, intents: &[UnfinishedIntent]) {
         let expiry_slot = intents.iter().map(|intent| intent.max_expiry_slot).max().unwrap_or(0);
-        self.restored_expiry_slot.fetch_max(expiry_slot, Ordering::Relaxed);
+        self.start.restored_expiry_slot.fetch_max(expiry_slot, Ordering::Relaxed);
         let mut batches = self.create_shard_batches();
         intents
             .iter()

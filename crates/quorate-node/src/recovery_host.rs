@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use quorate_membership::MembershipTracker;
-use quorate_recovery::{CatchUpStream, Host, MembershipLink, RecoveryState, ShardLink, TransferCounts, copy_state};
+use quorate_recovery::{CatchUpStream, Host, MembershipLink, RecoveryState, ShardLink, TransferCounts, transfer_state};
 use quorate_rules::Incarnation;
 use quorate_types::{BlockTime, ExecutorIndex, IntentKey, Outcome, Slot};
 use quorate_wire::{CatchUpReply, CatchUpRequest, Cluster, Damaged, Message, SpendingCopy, UnfinishedIntent, View};
@@ -20,7 +20,7 @@ impl<D: Driver> Node<D> {
         request: CatchUpRequest,
         stream: io::Result<impl CatchUpStream>,
     ) -> io::Result<TransferCounts> {
-        let result = async { copy_state(self, peer, &mut stream?, request).await }.await;
+        let result = async { transfer_state(self, peer, &mut stream?, request).await }.await;
         let reply = result.as_ref().ok().map(|(reply, _)| Box::new(*reply));
         self.driver.send_to_router(&mut vec![RouterInput::CatchUpResult(peer, reply)]);
         result.map(|(_, counts)| counts)
@@ -34,7 +34,8 @@ impl<D: Driver> Node<D> {
         let followed_slot = self.recovery.blocks.lock().get_followed_block().slot;
         self.activate_spending(followed_slot);
         // A clone's votes count until its fence.
-        let newest_slot = self.feed_slot.load(Ordering::Relaxed).max(self.ledger_slot.load(Ordering::Relaxed));
+        let newest_slot =
+            self.slots.feed_slot.load(Ordering::Relaxed).max(self.slots.ledger_slot.load(Ordering::Relaxed));
         self.recovery.start_witnessing(newest_slot.max(followed_slot) + self.cluster.settings.fence_slots + 1);
         self.is_ready.store(true, Ordering::Release);
     }
@@ -116,7 +117,7 @@ impl<D: Driver> Host for Node<D> {
 
     /// Outcomes between this slot and the view's watermark are kept, but an absent one proves nothing.
     fn get_own_retention_watermark(&self) -> Slot {
-        let own_watermark = self.settings.compute_retention_watermark(self.feed_slot.load(Ordering::Relaxed));
+        let own_watermark = self.settings.compute_retention_watermark(self.slots.feed_slot.load(Ordering::Relaxed));
         self.view.load().retention_watermark.min(own_watermark)
     }
 }
@@ -143,7 +144,7 @@ impl<D: Driver> MembershipLink for Node<D> {
     }
 
     async fn store_retention_watermark(&self, slot: Slot) {
-        self.store_progress(None, slot).await;
+        self.store_persistent_state(None, slot).await;
     }
 
     async fn record_open_gap(&self) {

@@ -54,7 +54,7 @@ pub struct FrameRouter<D: Driver, C> {
     documents: DocumentGossip,
     shard_batches: ShardBatches<ShardInput<D::Waiter>>,
     followed_slots: Vec<Slot>,
-    /// The appended progress records that are not durable yet.
+    /// The appended state records that are not durable yet.
     unsynced_records: VecDeque<(Ticket, LogSequence)>,
     tasks: VecDeque<Task>,
     state: NodeState,
@@ -77,7 +77,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             channel,
             documents: DocumentGossip::new(cluster.get_own_index(), cluster.peers),
             pin_reports: node.settings.has_pin_reports.then(|| PinReports::new(&cluster)),
-            tracker: MembershipTracker::new(cluster, replay.progress, nonce),
+            tracker: MembershipTracker::new(cluster, replay.persistent_state, nonce),
             shard_batches: node.create_shard_batches(),
             followed_slots: vec![0; node.settings.shard_count],
             unsynced_records: VecDeque::new(),
@@ -133,7 +133,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let min_pin_slot =
             (ledger_slot.max(self.state.pin_slot) + 1).saturating_sub(self.node.settings.max_pin_age_slots);
         self.node.pin_gate.update_expiry(now_us, self.state.is_ready, pin_expiry_us, min_pin_slot);
-        self.node.ledger_slot.store(ledger_slot, Ordering::Relaxed);
+        self.node.slots.ledger_slot.store(ledger_slot, Ordering::Relaxed);
         monitor.update_health(now_us, &self.node.cluster, &mut self.tracker, input)
     }
 
@@ -238,8 +238,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     /// The effects so far are carried out, so the result of a build that the fence permits follows them in the shard's queue.
     fn publish_fence(&self) {
         let slot = self.tracker.get_max_pin_slot();
-        let previous_slot = self.node.max_pin_slot.swap(slot, Ordering::Release);
-        if previous_slot < slot.min(self.node.feed_slot.load(Ordering::Relaxed)) {
+        let previous_slot = self.node.slots.max_pin_slot.swap(slot, Ordering::Release);
+        if previous_slot < slot.min(self.node.slots.feed_slot.load(Ordering::Relaxed)) {
             self.node.broadcast_input(|| ShardInput::NewSlot);
         }
     }
@@ -324,7 +324,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let complete_slot = node.get_gap_end_slot().unwrap_or(0).max(self.tracker.get_view().retention_watermark);
         let get_last_slot = || node.driver.get_store_status().last_slot.max(complete_slot.saturating_sub(1));
         let last_slot = node.is_ready().then(get_last_slot);
-        node.reported_slots.store(Arc::new(reports.exchange_reports(now_us, last_slot, &mut self.tracker)));
+        node.slots.reported_slots.store(Arc::new(reports.exchange_reports(now_us, last_slot, &mut self.tracker)));
         while let Some((waiter, reply)) = reports.pop_due_reply(now_us) {
             self.channel.send_reply(now_us, waiter, reply);
         }
@@ -350,7 +350,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let _ = reply.send(result);
     }
 
-    /// Appends the present progress, with the retention watermark raised as far as the settings permit.
+    /// Appends the present persistent state, with the retention watermark raised as far as the settings permit.
     fn append_checkpoint(&mut self) {
         let followed_slot = self.tracker.get_persistent_state().coverage.followed.slot;
         self.raise_retention_watermark(if self.node.is_ready() { followed_slot } else { 0 });
@@ -370,7 +370,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             self.tracker.handle_synced(sequence);
         }
         let (ledger, store) = (driver.get_ledger_status(), driver.get_store_status());
-        node.feed_slot.store(ledger.newest_slot.unwrap_or(0), Ordering::Relaxed);
+        node.slots.feed_slot.store(ledger.newest_slot.unwrap_or(0), Ordering::Relaxed);
         // A look-up at a peer delays a vote as a slow disk does.
         let disk_backlog_us = driver.get_log_backlog_us() + self.gap_queries.delay_us;
         let local = LocalStatus {
@@ -384,7 +384,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             is_activated: node.is_ready(),
             is_ledger_reachable: ledger.is_reachable,
             is_stopped: driver.is_stopped(),
-            restored_expiry_slot: node.restored_expiry_slot.load(Ordering::Relaxed),
+            restored_expiry_slot: node.start.restored_expiry_slot.load(Ordering::Relaxed),
             backlog_us: node.get_max_build_delay_us() + disk_backlog_us,
             disk_backlog_us,
             ledger_backlog_us: driver.get_ledger_delay().get_backlog_us(),
@@ -394,8 +394,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         self.advanced_us = driver.get_monotonic_us();
         self.tracker.set_cluster(node.cluster.get_shared());
         self.tracker.advance_state(self.advanced_us, &local);
-        node.is_disk_complete.store(self.tracker.get_persistent_state().is_complete, Ordering::Relaxed);
-        node.last_logged_slot.store(self.tracker.get_last_logged_slot(), Ordering::Relaxed);
+        node.start.is_disk_complete.store(self.tracker.get_persistent_state().is_complete, Ordering::Relaxed);
+        node.start.last_logged_slot.store(self.tracker.get_last_logged_slot(), Ordering::Relaxed);
         if node.get_view() != self.tracker.get_view() {
             node.view.store(Arc::new(self.tracker.get_view()));
         }
@@ -464,11 +464,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     }
 
     fn publish_client_watermark(&self) -> Slot {
-        let (progress, lifetime_slots) =
+        let (persistent_state, lifetime_slots) =
             (self.tracker.get_persistent_state(), self.node.cluster.settings.lifetime_slots);
         let slot = self.node.settings.compute_client_watermark(
-            progress.retention_watermark,
-            progress.coverage.followed.slot.max(self.get_followed_slot()),
+            persistent_state.retention_watermark,
+            persistent_state.coverage.followed.slot.max(self.get_followed_slot()),
             lifetime_slots,
         );
         self.node.client_watermark.fetch_max(slot, Ordering::Release).max(slot)
@@ -494,8 +494,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 Effect::SendFeePayerReport { peers, report } => {
                     self.channel.send_frame(self.advanced_us, peers, &Frame::FeePayers(report), Delivery::HEARTBEAT);
                 }
-                Effect::AppendPersistentState { sequence, progress } => {
-                    let ticket = self.node.driver.append_log(&[LogRecord::PersistentState(progress)]);
+                Effect::AppendPersistentState { sequence, persistent_state } => {
+                    let ticket = self.node.driver.append_log(&[LogRecord::PersistentState(persistent_state)]);
                     self.unsynced_records.push_back((ticket, sequence));
                 }
                 Effect::FetchState { peer, request } => {
@@ -511,7 +511,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     *self.node.recovery.start_watermark.lock() = Some(start_watermark);
                     // A log that was rolled back has a lower watermark than the store has applied. The watermark never
                     // falls again, so the state feed, whose slots are verified, bounds the reported final slot.
-                    let feed_slot = self.node.feed_slot.load(Ordering::Relaxed);
+                    let feed_slot = self.node.slots.feed_slot.load(Ordering::Relaxed);
                     self.raise_retention_watermark(self.node.driver.get_final_slot().min(feed_slot));
                     self.tasks.push_back(Task::Activate);
                 }

@@ -89,7 +89,7 @@ impl<D: Driver> Node<D> {
     pub(super) fn activate_spending(&self, followed_slot: Slot) {
         let mut accounts = self.spending.lock_accounts();
         accounts.activate(followed_slot);
-        let record = SpendingRecord::FirstSlot(self.ledger_slot.load(Ordering::Relaxed));
+        let record = SpendingRecord::FirstSlot(self.slots.ledger_slot.load(Ordering::Relaxed));
         accounts.apply_record(&record);
         self.append_spending_records(Vec::from_iter((!accounts.is_empty()).then_some(record)));
     }

@@ -20,7 +20,7 @@ impl<D: Driver> Node<D> {
     pub async fn stop(&self, id: Option<StopId>) -> io::Result<bool> {
         self.apply_stop(id).await?;
         self.wait_for_acknowledgements().await;
-        if !self.is_disk_complete.load(Ordering::Relaxed)
+        if !self.start.is_disk_complete.load(Ordering::Relaxed)
             && self.get_view().working_disks.len() < self.cluster.get_quorum_size()
         {
             let message = "the stop is applied, but the data directory is empty or damaged, and too few peers know of it; repeat the stop after the recovery";

@@ -10,7 +10,7 @@ pub enum DiskDamage {
     UnknownLoss,
 }
 
-/// Replaces the progress in `records` if the disk has lost data. The driver then appends and syncs all of them, before
+/// Replaces the persistent state in `records` if the disk has lost data. The driver then appends and syncs all of them, before
 /// it changes the outcome store.
 ///
 /// The log has lost records from `gap_index` on. `outcome_count` is the store's length, or `None` if the store has lost
@@ -26,22 +26,21 @@ pub fn assess_disk_damage(
         return None;
     }
     // The lost records may be votes or closes, as on a stale disk. The coverage relies on the store alone.
-    let (damage, progress) = match newest {
+    let (damage, persistent_state) = match newest {
         Some(newest) if is_store_whole && newest.is_complete => {
-            (DiskDamage::LogGap, PersistentState { copied_number: None, ..newest.clone() })
+            (DiskDamage::LogGap, PersistentState { transferred_epoch: None, ..newest.clone() })
         }
         _ => (DiskDamage::UnknownLoss, PersistentState::default()),
     };
     records.retain(|record| !matches!(record, LogRecord::PersistentState(_)));
-    records.push(LogRecord::PersistentState(Box::new(progress)));
+    records.push(LogRecord::PersistentState(Box::new(persistent_state)));
     Some(damage)
 }
 
 fn find_newest_state(records: &[LogRecord]) -> Option<&PersistentState> {
-    records
-        .iter()
-        .rev()
-        .find_map(|record| if let LogRecord::PersistentState(progress) = record { Some(&**progress) } else { None })
+    records.iter().rev().find_map(|record| {
+        if let LogRecord::PersistentState(persistent_state) = record { Some(&**persistent_state) } else { None }
+    })
 }
 
 #[cfg(test)]
@@ -61,7 +60,7 @@ mod tests {
         let mut log = vec![LogRecord::PersistentState(Box::new(create_state()))];
         assert_eq!(assess_disk_damage(&mut log.clone(), Some(0), Some(4)), Some(DiskDamage::UnknownLoss));
         assert_eq!(assess_disk_damage(&mut log, Some(0), Some(5)), Some(DiskDamage::LogGap));
-        assert_eq!(find_newest_state(&log), Some(&PersistentState { copied_number: None, ..create_state() }));
+        assert_eq!(find_newest_state(&log), Some(&PersistentState { transferred_epoch: None, ..create_state() }));
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub struct HistoryProgress {
     pub remaining_count: u64,
 }
 
-pub struct HistoryCopy {
+pub struct HistoryTransfer {
     /// A history with fewer outcomes comes from all sources at once, which saves round trips.
     pub(crate) min_outcome_count: u64,
     /// The store has every outcome before this block, but may not have synced them.
@@ -30,7 +30,7 @@ pub struct HistoryCopy {
     takeover_count: u32,
 }
 
-impl HistoryCopy {
+impl HistoryTransfer {
     pub(crate) fn new(min_outcome_count: u64) -> Self {
         Self {
             min_outcome_count,
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn slow_supplier_is_replaced_and_each_takeover_doubles_the_timeout() {
-        let (mut copy, block) = (HistoryCopy::new(1_600), BlockTime { slot: 5, time_ms: 7 });
+        let (mut copy, block) = (HistoryTransfer::new(1_600), BlockTime { slot: 5, time_ms: 7 });
         assert!(copy.try_assign_supplier(0, 1, 5_000));
         copy.record_progress(10, 1, block, 4_899);
         copy.record_progress(20, 1, block, 4_800);

@@ -6,7 +6,7 @@ use quorate_types::Outcome;
 use quorate_wire::{LogRecord, PersistentState, SpendingRecord, UnfinishedIntent};
 
 pub struct Replay {
-    pub progress: PersistentState,
+    pub persistent_state: PersistentState,
     /// The driver adds these to the store before it creates the node.
     pub outcomes: Vec<Outcome>,
     pub unfinished: Vec<UnfinishedIntent>,
@@ -15,7 +15,7 @@ pub struct Replay {
 
 /// Replays `records`. `is_formatted` says whether `init` created the directory.
 pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool) -> Replay {
-    let mut progress = if is_formatted { PersistentState::from_init() } else { PersistentState::default() };
+    let mut persistent_state = if is_formatted { PersistentState::from_init() } else { PersistentState::default() };
     let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::new());
     let mut spending = Vec::new();
     for record in records {
@@ -42,10 +42,10 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool) -> Replay {
                 unfinished.remove(&outcome.key);
                 outcomes.push(outcome);
             }
-            LogRecord::PersistentState(newer) => progress = *newer,
+            LogRecord::PersistentState(newer) => persistent_state = *newer,
             LogRecord::Spending(record) => spending.push(record),
         }
     }
     let unfinished = unfinished.into_values().collect();
-    Replay { progress, outcomes, unfinished, spending }
+    Replay { persistent_state, outcomes, unfinished, spending }
 }

@@ -9,7 +9,7 @@ use quorate_wire::{InheritedDamage, StorePosition};
 
 use crate::claims::Claims;
 use crate::logged_requests::LoggedRequests;
-use crate::{BlockProgress, HistoryCopy, HistoryGap, Replay};
+use crate::{BlockProgress, HistoryGap, HistoryTransfer, Replay};
 
 pub struct RecoveryState {
     pub blocks: Mutex<BlockProgress>,
@@ -33,7 +33,7 @@ pub struct RecoveryState {
     first_witnessed_pin: Mutex<Option<Slot>>,
     /// The watermark of the own disk and of the start's sources, from the activation on. The activation raises it further.
     pub start_watermark: Mutex<Option<Slot>>,
-    pub history: Mutex<HistoryCopy>,
+    pub history: Mutex<HistoryTransfer>,
     pub gap: HistoryGap,
     pub(crate) claims: Mutex<Claims>,
     /// Where the next transfer of each peer's state resumes.
@@ -44,8 +44,8 @@ impl RecoveryState {
     /// A history of `min_history_count` outcomes or more comes from one source, and one of `min_gap_count` after the start.
     pub fn new(replay: &Replay, min_history_count: u64, min_gap_count: u64) -> Self {
         Self {
-            blocks: Mutex::new(BlockProgress::new(replay.progress.coverage)),
-            inherited_damage: RwLock::new(replay.progress.inherited_damage.clone()),
+            blocks: Mutex::new(BlockProgress::new(replay.persistent_state.coverage)),
+            inherited_damage: RwLock::new(replay.persistent_state.inherited_damage.clone()),
             blocked_lookups: Mutex::default(),
             is_import_allowed: async_lock::RwLock::new(true),
             logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished)),
@@ -55,10 +55,10 @@ impl RecoveryState {
             undecided_landing_count: AtomicUsize::default(),
             first_witnessed_pin: Mutex::default(),
             start_watermark: Mutex::default(),
-            history: Mutex::new(HistoryCopy::new(min_history_count)),
+            history: Mutex::new(HistoryTransfer::new(min_history_count)),
             gap: HistoryGap::new(min_gap_count),
             claims: Mutex::default(),
-            positions: Mutex::new(replay.progress.coverage.positions),
+            positions: Mutex::new(replay.persistent_state.coverage.positions),
         }
     }
 

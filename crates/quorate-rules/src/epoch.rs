@@ -25,9 +25,9 @@ pub struct EpochRecord {
 }
 
 impl EpochRecord {
-    /// Returns whether `executor` is a member that has every refusal. Its disk completed its last copy in `copied_number`.
-    pub fn is_synced(&self, executor: ExecutorIndex, copied_number: Option<EpochNumber>) -> bool {
-        !self.removed.contains(executor) && copied_number >= Some(self.join_numbers[executor])
+    /// Returns whether `executor` is a member that has every refusal. Its disk completed its last copy in `transferred_epoch`.
+    pub fn is_synced(&self, executor: ExecutorIndex, transferred_epoch: Option<EpochNumber>) -> bool {
+        !self.removed.contains(executor) && transferred_epoch >= Some(self.join_numbers[executor])
     }
 
     /// Returns the record that follows this one. No incarnation falls.

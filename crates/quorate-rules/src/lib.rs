@@ -17,7 +17,7 @@
 //! | Which ledger's blocks count | [`ExpectedLedger`] |
 //! | Which epoch record counts, and which may be sent | [`EpochKnowledge`], [`Endorsers`] |
 //! | No vote passes an unread record by more than the fence | [`compute_max_pin_slot`] |
-//! | Which copies complete a start or a join | [`CopyRules`] |
+//! | Which copies complete a start or a join | [`SourceRules`] |
 //!
 //! The rules of the emergency stop are in `quorate-membership`.
 
@@ -54,6 +54,6 @@ pub use refusal::{
     find_specific_reason,
 };
 pub use send::{CertifiedTransaction, SendWindow};
-pub use start::{CopyRules, Sources};
+pub use start::{SourceRules, Sources};
 pub use tally::{Certificate, Tally, Viability};
 pub use unsynced::{LogSequence, UnsyncedRecord};

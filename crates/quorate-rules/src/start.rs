@@ -24,13 +24,13 @@ pub struct Sources {
 
 /// The executors and the members of the epoch that the sources have stored.
 #[derive(Clone, Copy, Debug)]
-pub struct CopyRules {
+pub struct SourceRules {
     pub executors: ExecutorSet,
     pub members: ExecutorSet,
     pub quorum_size: usize,
 }
 
-impl CopyRules {
+impl SourceRules {
     /// Returns whether the sources have a close of every refusal, and every final stop. Each member stores those, so it takes
     /// one synced member whose disk is intact, or that has since been checked by its own start.
     pub fn covers_refusals(&self, sources: &Sources) -> bool {

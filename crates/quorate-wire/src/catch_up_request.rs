@@ -85,8 +85,8 @@ pub struct CatchUpReply {
     pub incarnations: Incarnations,
     pub phase: Phase,
     pub epochs: EpochKnowledge,
-    /// See [`PersistentState::copied_number`](crate::PersistentState::copied_number).
-    pub copied_number: Option<EpochNumber>,
+    /// See [`PersistentState::transferred_epoch`](crate::PersistentState::transferred_epoch).
+    pub transferred_epoch: Option<EpochNumber>,
     /// See [`Coverage`](crate::Coverage).
     pub followed: BlockTime,
     pub verified: BlockTime,

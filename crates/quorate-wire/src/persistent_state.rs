@@ -39,7 +39,7 @@ pub struct PersistentState {
     pub incarnations: Incarnations,
     pub epochs: EpochKnowledge,
     /// The epoch in which the disk completed its last start or join, unless it has since lost data.
-    pub copied_number: Option<EpochNumber>,
+    pub transferred_epoch: Option<EpochNumber>,
     /// The newest incarnation that a process has chosen on this disk. `incarnations` has it only once it is announced.
     pub chosen_incarnation: Incarnation,
     /// This executor dates no further close before this block, on which a peer's checkpoint may rely.
@@ -61,6 +61,6 @@ pub struct PersistentState {
 impl PersistentState {
     /// Returns the state of a disk that `init` has formatted and no process has written to.
     pub fn from_init() -> Self {
-        Self { is_complete: true, copied_number: Some(0), ..Self::default() }
+        Self { is_complete: true, transferred_epoch: Some(0), ..Self::default() }
     }
 }

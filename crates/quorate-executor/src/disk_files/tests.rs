@@ -66,7 +66,7 @@ fn wait_until(mut predicate: impl FnMut() -> bool) {
     }
 }
 
-/// Adds the outcomes of `indexes`, and logs a progress whose coverage says that the store has all below `end_index`.
+/// Adds the outcomes of `indexes`, and logs a persistent state whose coverage says that the store has all below `end_index`.
 /// The files' names and lengths do not depend on the timing of the background threads.
 fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_watermark: u64) {
     let (directory, DiskFiles { log, store, fingerprints }, _) = start_files(path).unwrap();
@@ -85,14 +85,14 @@ fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_waterm
     }
     fingerprints.update_fingerprint(&store).unwrap();
     let outcome_count = store.get_count();
-    let progress = PersistentState {
+    let persistent_state = PersistentState {
         coverage: Coverage::from_block(BlockTime { slot: end_index, time_ms: 0 }),
         outcome_count,
         retention_watermark,
         ..PersistentState::from_init()
     };
     let mut batch = RecordBatch::new();
-    fingerprints.encode_records(&[LogRecord::PersistentState(Box::new(progress))], &mut batch);
+    fingerprints.encode_records(&[LogRecord::PersistentState(Box::new(persistent_state))], &mut batch);
     let (log, _) = Log::open(&directory, IgnoringListener).unwrap();
     let mark = log.get_mark();
     log.append_mirrored(&batch);
@@ -126,12 +126,12 @@ fn copy_files(source: &Path, destination: &Path) {
 }
 
 /// Asserts that a start either records a loss, or has or quarantines every outcome that the log claims. Returns the
-/// progress, unless the start fails.
+/// persistent state, unless the start fails.
 fn check_start(path: &Path) -> Option<PersistentState> {
-    let (DiskFiles { store, .. }, Replay { progress, .. }) = open_files(path).ok()?;
+    let (DiskFiles { store, .. }, Replay { persistent_state, .. }) = open_files(path).ok()?;
     let outcomes = Vec::from_iter((0..1500).map(create_outcome));
-    let is_required = |outcome: &&Outcome| progress.is_complete && outcome.is_retained(RETENTION_FLOOR);
-    for outcome in outcomes[..progress.coverage.followed.slot as usize].iter().filter(is_required) {
+    let is_required = |outcome: &&Outcome| persistent_state.is_complete && outcome.is_retained(RETENTION_FLOOR);
+    for outcome in outcomes[..persistent_state.coverage.followed.slot as usize].iter().filter(is_required) {
         wait_until(|| match store.read(outcome.key) {
             Ok(found) => {
                 assert_eq!(found.as_ref(), Some(outcome));
@@ -142,7 +142,7 @@ fn check_start(path: &Path) -> Option<PersistentState> {
     }
     // A refill ends.
     store.import(&outcomes).ok()?;
-    Some(progress)
+    Some(persistent_state)
 }
 
 #[test]
@@ -156,8 +156,8 @@ fn backup_over_a_refill_starts_without_a_loss() {
         list_files(&backup).into_iter().filter(|name| name.extension().is_some_and(|extension| extension == "index"));
     runs.for_each(|name| fs::remove_file(backup.join(name)).unwrap());
     copy_files(&backup, &refill);
-    let progress = check_start(&refill).unwrap();
-    assert_eq!((progress.is_complete, progress.coverage.followed.slot), (true, 800));
+    let persistent_state = check_start(&refill).unwrap();
+    assert_eq!((persistent_state.is_complete, persistent_state.coverage.followed.slot), (true, 800));
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn progress_that_is_the_only_frame_left_still_identifies_its_store() {
     extend_history(&own, &[0, 1], 2, 0);
     extend_history(&other, &[0, 2], 1, 0);
     copy_file(&other, &own, Path::new("outcomes/0000000000.segment"));
-    // The first three blocks hold the fingerprint of the start and an empty frame, and the next two the progress.
+    // The first three blocks hold the fingerprint of the start and an empty frame, and the next two the persistent state.
     let path = own.join("log/000000000001.segment");
     let mut bytes = fs::read(&path).unwrap();
     bytes[..3 * BLOCK_BYTES].fill(0);
@@ -189,12 +189,12 @@ fn progress_that_is_the_only_frame_left_still_identifies_its_store() {
 }
 
 /// Fills the segment in which the log's fingerprint ends, lets the retention run, and returns whether a copy is complete.
-/// The log's progress has `logged_floor`. With `merges_index`, the index no longer lists the dropped outcomes.
+/// The log's persistent state has `logged_floor`. With `merges_index`, the index no longer lists the dropped outcomes.
 fn check_copy_after_retention(logged_floor: u64, merges_index: bool) -> bool {
     let root = tempfile::tempdir().unwrap();
     let [original, copy] = ["original", "copy"].map(|name| root.path().join(name));
     extend_history(&original, &Vec::from_iter(0..300), 300, 0);
-    let (DiskFiles { log, store, fingerprints }, Replay { progress, .. }) = open_files(&original).unwrap();
+    let (DiskFiles { log, store, fingerprints }, Replay { persistent_state, .. }) = open_files(&original).unwrap();
     let import_outcomes = |indexes: Range<u64>, entry_count| {
         store.import(&Vec::from_iter(indexes.map(create_outcome))).unwrap();
         store.sync().unwrap();
@@ -204,8 +204,9 @@ fn check_copy_after_retention(logged_floor: u64, merges_index: bool) -> bool {
         });
     };
     fingerprints.permit_retention(&store, 0);
-    let (mut batch, progress) = (RecordBatch::new(), PersistentState { retention_watermark: logged_floor, ..progress });
-    fingerprints.encode_records(&[LogRecord::PersistentState(Box::new(progress))], &mut batch);
+    let (mut batch, persistent_state) =
+        (RecordBatch::new(), PersistentState { retention_watermark: logged_floor, ..persistent_state });
+    fingerprints.encode_records(&[LogRecord::PersistentState(Box::new(persistent_state))], &mut batch);
     log.append_mirrored(&batch);
     log.sync().unwrap();
     import_outcomes(300..600, 512);
@@ -301,9 +302,12 @@ fn any_mixture_or_damage_gives_whole_data_or_a_recorded_loss() {
                 damage_file(&path.join(name), random);
             }
             // A failure that the store finds later ends the process, and the next start must settle it.
-            let progress = check_start(&path).or_else(|| check_start(&path));
-            assert!(progress.is_some() || DataDirectory::open(&path, [7; 16], 0).is_err(), "the start keeps failing");
-            let is_complete = progress.is_some_and(|progress| progress.is_complete);
+            let persistent_state = check_start(&path).or_else(|| check_start(&path));
+            assert!(
+                persistent_state.is_some() || DataDirectory::open(&path, [7; 16], 0).is_err(),
+                "the start keeps failing"
+            );
+            let is_complete = persistent_state.is_some_and(|persistent_state| persistent_state.is_complete);
             let is_tolerated = damaged_names.len() < 2 && damaged_names.iter().all(|name| name.starts_with("outcomes"));
             assert!(is_complete || source_count > 0 || !is_tolerated, "damage to one file of the store is a loss");
             complete_count += usize::from(is_complete);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
 use quorate_recovery::{
-    CatchUpStream, TransferCounts, run_audits, run_comparisons, run_gap_copy, serve_transfers, skip_blocks,
+    CatchUpStream, TransferCounts, run_audits, run_comparisons, run_gap_transfer, serve_transfers, skip_blocks,
 };
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::Hash;
@@ -88,8 +88,8 @@ impl Tasks {
         block_on(run_comparisons(&*self.node, peer, async || self.connect(peer)))
     }
 
-    pub(super) fn run_gap_copy(&self) {
-        if block_on(run_gap_copy(&*self.node, async |peer| self.connect(peer))) {
+    pub(super) fn run_gap_transfer(&self) {
+        if block_on(run_gap_transfer(&*self.node, async |peer| self.connect(peer))) {
             tracing::info!(outcome_count = self.node.get_driver().disk.store.get_count(), "the history is complete");
         }
     }

@@ -92,7 +92,7 @@ impl Tasks {
         // It holds the lock of the store's writer at times, so it must not wait for an idle core.
         tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_audits());
         tasks.spawn("gap-copy", Placement::Any, |tasks| {
-            tasks.run_gap_copy();
+            tasks.run_gap_transfer();
             Ok(())
         });
         tasks.spawn("gap-lookups", Placement::Any, |tasks| {

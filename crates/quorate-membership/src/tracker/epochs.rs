@@ -45,12 +45,16 @@ impl EpochTracker {
 
 impl MembershipTracker {
     pub fn get_members(&self) -> ExecutorSet {
-        self.cluster.members - self.progress.epochs.current.record.removed
+        self.cluster.members - self.persistent_state.epochs.current.record.removed
     }
 
     /// Returns whether this executor is a member whose disk has every refusal.
     pub fn is_synced(&self) -> bool {
-        self.progress.epochs.current.record.is_synced(self.cluster.get_own_index(), self.copies.durable_number)
+        self.persistent_state
+            .epochs
+            .current
+            .record
+            .is_synced(self.cluster.get_own_index(), self.transfers.durable_number)
     }
 
     pub fn is_active_synced_member(&self) -> bool {
@@ -108,10 +112,10 @@ impl MembershipTracker {
     }
 
     fn update_knowledge<R>(&mut self, update: impl FnOnce(&mut EpochKnowledge) -> R) -> R {
-        let previous = self.progress.epochs;
-        let result = update(&mut self.progress.epochs);
-        if previous != self.progress.epochs {
-            self.epochs.candidate_digest = self.progress.epochs.candidate.as_ref().map(compute_digest);
+        let previous = self.persistent_state.epochs;
+        let result = update(&mut self.persistent_state.epochs);
+        if previous != self.persistent_state.epochs {
+            self.epochs.candidate_digest = self.persistent_state.epochs.candidate.as_ref().map(compute_digest);
             self.publish_membership();
         }
         result
@@ -119,18 +123,18 @@ impl MembershipTracker {
 
     /// Reports that an operator accepts the loss of refusals, so that a start or a join needs no synced member.
     pub fn handle_override_command(&mut self, now_us: u64) {
-        self.copies.forced_until_us = now_us + OVERRIDE_DURATION_US;
+        self.transfers.forced_until_us = now_us + OVERRIDE_DURATION_US;
     }
 
     pub(super) fn is_forced(&self, now_us: u64) -> bool {
-        now_us < self.copies.forced_until_us
+        now_us < self.transfers.forced_until_us
     }
 
     /// Tells the shards and the packets of any change.
     pub(super) fn publish_membership(&mut self) {
-        let epoch = &self.progress.epochs.current;
+        let epoch = &self.persistent_state.epochs.current;
         let membership = Membership {
-            incarnations: self.progress.incarnations,
+            incarnations: self.persistent_state.incarnations,
             epoch_number: epoch.record.number,
             epoch_time: epoch.block,
             final_block: self.initial_final_block,
@@ -144,7 +148,7 @@ impl MembershipTracker {
 
     pub(super) fn create_epoch_status(&self) -> EpochStatus {
         EpochStatus {
-            number: self.progress.epochs.current.record.number,
+            number: self.persistent_state.epochs.current.record.number,
             is_synced: self.is_synced(),
             followed_slot: self.local.followed_slot,
             final_slot: self.local.final_slot,
@@ -153,7 +157,7 @@ impl MembershipTracker {
 
     /// Returns the peers whose last heartbeat is from the current epoch.
     pub(super) fn find_current_peers(&self) -> ExecutorSet {
-        let number = self.progress.epochs.current.record.number;
+        let number = self.persistent_state.epochs.current.record.number;
         self.cluster.peers.filter(|peer| self.peers[peer].heartbeat.epoch.number == number)
     }
 
@@ -190,10 +194,10 @@ impl MembershipTracker {
 
     /// Returns the successor of the current epoch, if this executor can vouch for one.
     fn build_record(&self, removed: ExecutorSet) -> Option<EpochRecord> {
-        let EpochKnowledge { current, candidate } = &self.progress.epochs;
-        let is_stored = self.log.has_synced_incarnations(&self.progress.incarnations);
+        let EpochKnowledge { current, candidate } = &self.persistent_state.epochs;
+        let is_stored = self.log.has_synced_incarnations(&self.persistent_state.incarnations);
         (candidate.is_none() && is_stored && self.phase != Phase::Starting)
-            .then(|| current.record.create_successor(removed, &self.progress.incarnations))
+            .then(|| current.record.create_successor(removed, &self.persistent_state.incarnations))
     }
 
     /// Returns the digest of the record that `heartbeat` proposes.
@@ -203,7 +207,7 @@ impl MembershipTracker {
 
     /// Updates this executor's proposal and its endorsements. It precedes each round of heartbeats.
     pub(super) fn advance_proposal(&mut self, now_us: u64) {
-        let EpochKnowledge { current, candidate } = self.progress.epochs;
+        let EpochKnowledge { current, candidate } = self.persistent_state.epochs;
         let removed = self.cluster.members - self.choose_members(now_us);
         let needs_start_record = self.needs_start_record(now_us) | self.has_overdue_start_record(now_us);
         let is_needed = candidate.is_none() && (needs_start_record || removed != current.record.removed);
@@ -213,14 +217,14 @@ impl MembershipTracker {
             is_needed || heard.iter().any(|peer| self.peers[peer].heartbeat.get_extension().proposal.is_some());
         if has_proposal
             && self.phase != Phase::Starting
-            && !self.log.has_appended_incarnations(&self.progress.incarnations)
+            && !self.log.has_appended_incarnations(&self.persistent_state.incarnations)
         {
             self.append_persistent_state();
         }
         let is_useful = |record: &EpochRecord| {
             record.number == current.record.number + 1
                 && record.removed == removed
-                && record.incarnations == self.progress.incarnations
+                && record.incarnations == self.persistent_state.incarnations
         };
         let endorsed = self.epochs.endorsed.filter(is_useful).or_else(|| self.find_endorsed_record(now_us));
         self.epochs.endorsed = endorsed.filter(|_| is_needed);
@@ -228,8 +232,9 @@ impl MembershipTracker {
 
     fn has_overdue_start_record(&mut self, now_us: u64) -> bool {
         let is_waiting = |peer: ExecutorIndex| {
-            let (heartbeat, named) = (&self.peers[peer].heartbeat, &self.progress.epochs.current.record.incarnations);
-            let is_unnamed = named.0[peer] != self.progress.incarnations.0[peer];
+            let (heartbeat, named) =
+                (&self.peers[peer].heartbeat, &self.persistent_state.epochs.current.record.incarnations);
+            let is_unnamed = named.0[peer] != self.persistent_state.incarnations.0[peer];
             heartbeat.phase != Phase::Active && heartbeat.get_extension().proposal.is_some() && is_unnamed
         };
         let has_proposal =
@@ -248,7 +253,7 @@ impl MembershipTracker {
             synced: all & self.find_synced_members(),
             forced: all & self.find_forced_executors(now_us),
         };
-        let previous = &self.progress.epochs.current.record;
+        let previous = &self.persistent_state.epochs.current.record;
         endorsers.permit_record(previous, &record, self.cluster.get_quorum_size()).then_some(record)
     }
 

@@ -30,7 +30,7 @@ impl FeePayerExchange {
 impl MembershipTracker {
     /// Sets the fee payers whose keys this executor has.
     pub fn set_fee_payers(&mut self, addresses: &[FeePayerAddress]) {
-        self.progress.fee_payers.set_configured(self.cluster.get_own_index(), addresses);
+        self.persistent_state.fee_payers.set_configured(self.cluster.get_own_index(), addresses);
         self.fee_payers.next_report_us = 0;
         self.publish_fee_payers();
     }
@@ -40,10 +40,10 @@ impl MembershipTracker {
         let report_us = &mut self.peers[sender].fee_payer_report_us;
         if *report_us < Some(report.sent_us) {
             *report_us = Some(report.sent_us);
-            self.progress.fee_payers.apply_report(sender, report, self.phase != Phase::Active);
+            self.persistent_state.fee_payers.apply_report(sender, report, self.phase != Phase::Active);
             if self.phase != Phase::Active && self.peers[sender].is_active() {
                 let unheard = self.cluster.peers.filter(|peer| self.peers[peer].fee_payer_report_us.is_none());
-                self.progress.fee_payers.adopt_confirmations(report, unheard);
+                self.persistent_state.fee_payers.adopt_confirmations(report, unheard);
             }
             self.publish_fee_payers();
         }
@@ -55,7 +55,7 @@ impl MembershipTracker {
             let newest_slot = self.peers.iter().map(|peer| peer.heartbeat.newest_slot).fold(own_slot, Slot::max);
             // The second lifetime covers a peer whose feed is ahead of its last heartbeat.
             let expiry_slot = newest_slot + 2 * self.cluster.settings.lifetime_slots;
-            self.progress.fee_payers.remove_expired(self.progress.coverage.followed.slot, expiry_slot);
+            self.persistent_state.fee_payers.remove_expired(self.persistent_state.coverage.followed.slot, expiry_slot);
             self.publish_fee_payers();
         }
         let peers = match self.phase {
@@ -69,17 +69,18 @@ impl MembershipTracker {
             }
         };
         if !peers.is_empty() {
-            let report = self.progress.fee_payers.create_report(own_index, now_us);
+            let report = self.persistent_state.fee_payers.create_report(own_index, now_us);
             self.effects.push_back(Effect::SendFeePayerReport { peers, report });
         }
     }
 
     fn publish_fee_payers(&mut self) {
         // Without an incarnation there is no vote and no report, and the incarnation's record will have the table.
-        if self.incarnation.is_some() && !self.fee_payers.appended_table.covers_table(&self.progress.fee_payers) {
+        if self.incarnation.is_some() && !self.fee_payers.appended_table.covers_table(&self.persistent_state.fee_payers)
+        {
             self.fee_payers.sequence = self.append_persistent_state();
         }
-        let lists = self.progress.fee_payers.create_lists(self.cluster.get_own_index());
+        let lists = self.persistent_state.fee_payers.create_lists(self.cluster.get_own_index());
         if lists != self.fee_payers.lists {
             self.fee_payers.lists = lists.clone();
             self.fee_payers.next_report_us = 0;

@@ -1,16 +1,16 @@
-//! The executor-wide state machine: heartbeats, suspicion, cluster time, durable progress and recovery.
+//! The executor-wide state machine: heartbeats, suspicion, cluster time, durable persistent state and recovery.
 //!
 //! The driver passes input to the `handle_*` methods, calls [`MembershipTracker::advance_state`] by
 //! [`MembershipTracker::get_next_timeout_us`], and after each call carries out the effects, in order.
 
 mod clock;
-mod copies;
 mod epochs;
 mod fee_payers;
 mod inherited_damage;
 mod member_policy;
 mod recovery_wait;
 mod send_lease;
+mod sources;
 mod start;
 mod state_log;
 mod stop;
@@ -35,19 +35,19 @@ pub use start::RecoveryStage;
 pub use view::PeerStatus;
 
 use self::clock::{ClusterClock, PeerClock};
-use self::copies::Copies;
 use self::epochs::EpochTracker;
 use self::fee_payers::FeePayerExchange;
-use self::inherited_damage::EarlierProgress;
+use self::inherited_damage::EarlierState;
 use self::member_policy::MemberPolicy;
 use self::send_lease::SendLease;
+use self::sources::SourceTransfers;
 use self::start::Start;
 use self::state_log::StateLog;
 use self::stop::Stops;
 use self::view::Peer;
 
 pub const HEARTBEAT_INTERVAL_US: u64 = 10_000;
-const PROGRESS_INTERVAL_US: u64 = 100_000;
+const STATE_RECORD_INTERVAL_US: u64 = 100_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
@@ -70,7 +70,7 @@ pub enum Effect {
     /// Append to the log, then report `sequence` to [`MembershipTracker::handle_synced`].
     AppendPersistentState {
         sequence: LogSequence,
-        progress: Box<PersistentState>,
+        persistent_state: Box<PersistentState>,
     },
     /// Copy the peer's state, then call [`MembershipTracker::handle_catch_up_result`].
     FetchState {
@@ -130,7 +130,7 @@ pub struct MembershipTracker {
     /// What heartbeats report of the stage of `start`.
     phase: Phase,
     incarnation: Option<Incarnation>,
-    progress: PersistentState,
+    persistent_state: PersistentState,
     local: LocalStatus,
     health: HealthReport,
     pin_report: Option<PinReport>,
@@ -142,7 +142,7 @@ pub struct MembershipTracker {
     effects: VecDeque<Effect>,
     log: StateLog,
     start: Start,
-    copies: Copies,
+    transfers: SourceTransfers,
     epochs: EpochTracker,
     member_policy: MemberPolicy,
     stops: Stops,
@@ -152,20 +152,20 @@ pub struct MembershipTracker {
     is_scanning: bool,
     /// See [`Membership::final_block`].
     initial_final_block: BlockTime,
-    unlogged_damage: Option<EarlierProgress>,
-    progress_before_gap: Option<EarlierProgress>,
+    unlogged_damage: Option<EarlierState>,
+    state_before_gap: Option<EarlierState>,
     sync_peak: view::RecentPeak,
     load: view::LoadDetector,
     watermarks: watermarks::Watermarks,
     next_heartbeat_us: u64,
-    next_progress_us: u64,
+    next_state_record_us: u64,
     /// The newest slot on which this executor can vote, and when it arrived.
     newest_slot: (Slot, u64),
 }
 
 impl MembershipTracker {
-    /// `progress` is the newest on the disk.
-    pub fn new(cluster: Arc<Cluster>, progress: PersistentState, nonce: u64) -> Self {
+    /// `persistent_state` is the newest on the disk.
+    pub fn new(cluster: Arc<Cluster>, persistent_state: PersistentState, nonce: u64) -> Self {
         let mut tracker = Self {
             silent: cluster.peers,
             cluster,
@@ -178,26 +178,26 @@ impl MembershipTracker {
             ledger_ids: Default::default(),
             view: View::default(),
             effects: VecDeque::new(),
-            log: StateLog::new(&progress),
+            log: StateLog::new(&persistent_state),
             start: Start::new(nonce),
-            copies: Copies::new(progress.copied_number),
-            epochs: EpochTracker::new(&progress.epochs),
+            transfers: SourceTransfers::new(persistent_state.transferred_epoch),
+            epochs: EpochTracker::new(&persistent_state.epochs),
             member_policy: MemberPolicy::default(),
             stops: Stops::default(),
             send_lease: SendLease::default(),
             clock: ClusterClock::default(),
-            fee_payers: FeePayerExchange::new(&progress.fee_payers),
+            fee_payers: FeePayerExchange::new(&persistent_state.fee_payers),
             is_scanning: false,
-            initial_final_block: progress.final_block,
+            initial_final_block: persistent_state.final_block,
             unlogged_damage: None,
-            progress_before_gap: None,
+            state_before_gap: None,
             sync_peak: view::RecentPeak::default(),
             load: view::LoadDetector::default(),
-            watermarks: watermarks::Watermarks::new(progress.retention_watermark),
+            watermarks: watermarks::Watermarks::new(persistent_state.retention_watermark),
             next_heartbeat_us: 0,
-            next_progress_us: 0,
+            next_state_record_us: 0,
             newest_slot: (0, 0),
-            progress,
+            persistent_state,
         };
         tracker.publish_membership();
         tracker
@@ -227,7 +227,7 @@ impl MembershipTracker {
     }
 
     pub fn get_persistent_state(&self) -> &PersistentState {
-        &self.progress
+        &self.persistent_state
     }
 
     /// Sets the report that heartbeats carry from now on.
@@ -249,7 +249,7 @@ impl MembershipTracker {
     /// Handles a packet's header. Returns false if the sender is superseded; the driver then drops the packet.
     pub fn handle_packet(&mut self, now_us: u64, sender: ExecutorIndex, incarnations: &Incarnations) -> bool {
         self.merge_incarnations(incarnations);
-        let is_current = self.progress.incarnations.is_current(sender, incarnations.0[sender]);
+        let is_current = self.persistent_state.incarnations.is_current(sender, incarnations.0[sender]);
         if is_current {
             if self.silent.contains(sender) {
                 self.peers[sender].heartbeat_due_us = now_us + 2 * HEARTBEAT_INTERVAL_US;
@@ -262,11 +262,12 @@ impl MembershipTracker {
     }
 
     fn merge_incarnations(&mut self, incarnations: &Incarnations) {
-        let superseded = self.progress.incarnations.merge(incarnations);
+        let superseded = self.persistent_state.incarnations.merge(incarnations);
         if superseded.is_empty() {
             return;
         }
-        if self.incarnation.is_some_and(|own| own < self.progress.incarnations.0[self.cluster.get_own_index()]) {
+        if self.incarnation.is_some_and(|own| own < self.persistent_state.incarnations.0[self.cluster.get_own_index()])
+        {
             self.yield_incarnation();
         }
         (superseded & self.cluster.peers).iter().for_each(|peer| self.peers[peer] = Peer::default());
@@ -304,25 +305,25 @@ impl MembershipTracker {
 
     /// Reports that the outcome store has synced `count` outcomes.
     pub fn raise_outcome_count(&mut self, count: u64) {
-        self.progress.outcome_count = self.progress.outcome_count.max(count);
+        self.persistent_state.outcome_count = self.persistent_state.outcome_count.max(count);
     }
 
-    /// Raises the retention watermark. The driver drops outcomes below it only after a later progress record is synced, and
+    /// Raises the retention watermark. The driver drops outcomes below it only after a later state record is synced, and
     /// every shard has the new view.
     pub fn raise_retention_watermark(&mut self, slot: Slot) {
-        self.progress.retention_watermark = self.progress.retention_watermark.max(slot);
-        self.view.retention_watermark = self.progress.retention_watermark;
+        self.persistent_state.retention_watermark = self.persistent_state.retention_watermark.max(slot);
+        self.view.retention_watermark = self.persistent_state.retention_watermark;
     }
 
-    /// Appends the present progress to the log, and returns its sequence.
+    /// Appends the present persistent state to the log, and returns its sequence.
     pub fn append_persistent_state(&mut self) -> LogSequence {
-        let sequence = self.log.record_append(&self.progress);
-        self.fee_payers.appended_table.clone_from(&self.progress.fee_payers);
-        let mut progress = Box::new(self.progress.clone());
-        if let Some(earlier) = self.unlogged_damage.or(self.progress_before_gap) {
-            earlier.rewind_progress(&mut progress);
+        let sequence = self.log.record_append(&self.persistent_state);
+        self.fee_payers.appended_table.clone_from(&self.persistent_state.fee_payers);
+        let mut persistent_state = Box::new(self.persistent_state.clone());
+        if let Some(earlier) = self.unlogged_damage.or(self.state_before_gap) {
+            earlier.rewind_state(&mut persistent_state);
         }
-        self.effects.push_back(Effect::AppendPersistentState { sequence, progress });
+        self.effects.push_back(Effect::AppendPersistentState { sequence, persistent_state });
         sequence
     }
 
@@ -332,7 +333,7 @@ impl MembershipTracker {
             self.stops.changed_us = now_us;
         }
         self.raise_outcome_count(local.outcome_count);
-        self.update_durable_copy();
+        self.update_durable_epoch();
         self.follow_epochs();
         if let Some(slot) = self.get_votable_slot().filter(|&slot| slot != self.newest_slot.0) {
             self.newest_slot = (slot, now_us);
@@ -342,10 +343,10 @@ impl MembershipTracker {
         self.advance_start(now_us);
         self.publish_membership();
         if self.phase == Phase::Active
-            && now_us >= self.next_progress_us
+            && now_us >= self.next_state_record_us
             && self.log.is_synced(self.log.appended_sequence)
         {
-            self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
+            self.next_state_record_us = now_us + STATE_RECORD_INTERVAL_US;
             self.advance_watermark();
             self.append_persistent_state();
         }
@@ -359,7 +360,7 @@ impl MembershipTracker {
             let started = self.cluster.peers.filter(|peer| self.peers[peer].heartbeat.phase != Phase::Starting);
             let peers = started - self.silent - self.find_agreeing_peers();
             if !peers.is_empty() {
-                self.effects.push_back(Effect::SendEpochs { peers, epochs: Box::new(self.progress.epochs) });
+                self.effects.push_back(Effect::SendEpochs { peers, epochs: Box::new(self.persistent_state.epochs) });
             }
             for peer in self.cluster.peers.iter() {
                 self.effects.push_back(Effect::SendHeartbeat { peer, heartbeat: self.create_heartbeat(now_us, peer) });
@@ -498,8 +499,8 @@ impl MembershipTracker {
             suspect_delays_us: std::array::from_fn(|peer| {
                 if (find_slow(0) - inactive).contains(peer) { peers[peer].vote_delay_us / 1000 * 1000 } else { 0 }
             }),
-            retention_watermark: self.progress.retention_watermark,
-            verified_slot: self.progress.coverage.verified.slot,
+            retention_watermark: self.persistent_state.retention_watermark,
+            verified_slot: self.persistent_state.coverage.verified.slot,
             member_watermarks: self.list_member_watermarks(),
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
@@ -509,7 +510,7 @@ impl MembershipTracker {
             is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(now_us, reached),
             final_stop: self.find_final_stop(),
-            epoch_number: self.progress.epochs.current.record.number,
+            epoch_number: self.persistent_state.epochs.current.record.number,
             members: self.get_members(),
             synced_members: self.find_synced_members(),
             is_fenced: self.local.newest_slot > Some(newest_slot + MAX_FEED_LAG_SLOTS),

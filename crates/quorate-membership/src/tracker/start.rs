@@ -20,7 +20,7 @@ pub enum RecoveryStage {
         sequence: LogSequence,
     },
     /// No epoch names the incarnation, so the start needs every peer's reply.
-    Copying,
+    Transferring,
     /// The epochs from `number` on name the incarnation. No earlier process is in a certificate that lands after `expiry_slot`.
     Registered {
         number: EpochNumber,
@@ -41,11 +41,11 @@ impl RecoveryStage {
         matches!(
             (self, next),
             (Discovering, StoringIncarnation { .. })
-                | (StoringIncarnation { .. }, Copying)
-                | (Copying, Registered { .. })
-                | (Copying | Registered { .. }, Completing { .. })
+                | (StoringIncarnation { .. }, Transferring)
+                | (Transferring, Registered { .. })
+                | (Transferring | Registered { .. }, Completing { .. })
                 | (Completing { .. }, Active)
-                | (StoringIncarnation { .. } | Copying | Registered { .. }, Discovering)
+                | (StoringIncarnation { .. } | Transferring | Registered { .. }, Discovering)
                 | (Completing { .. } | Active, Superseded)
         )
     }
@@ -101,8 +101,8 @@ impl MembershipTracker {
             RecoveryStage::Discovering | RecoveryStage::StoringIncarnation { .. } | RecoveryStage::Superseded => {
                 Phase::Starting
             }
-            RecoveryStage::Copying if self.progress.is_complete => Phase::Recovering,
-            RecoveryStage::Copying => Phase::Rebuilding,
+            RecoveryStage::Transferring if self.persistent_state.is_complete => Phase::Recovering,
+            RecoveryStage::Transferring => Phase::Rebuilding,
             RecoveryStage::Registered { .. } | RecoveryStage::Completing { .. } => self.phase,
             RecoveryStage::Active => Phase::Active,
         };
@@ -124,7 +124,8 @@ impl MembershipTracker {
         let is_stalled = |peer: ExecutorIndex| self.peers[peer].heartbeat.disk_backlog_us > DISCOVERY_MARGIN_US;
         let lacks_peer =
             !(self.silent | self.cluster.peers.filter(is_stalled)).is_empty() && self.is_discovery_over(now_us);
-        self.start.stage == RecoveryStage::Copying && (lacks_peer || now_us >= self.start.chosen_us + RECORD_DELAY_US)
+        self.start.stage == RecoveryStage::Transferring
+            && (lacks_peer || now_us >= self.start.chosen_us + RECORD_DELAY_US)
     }
 
     fn is_discovery_over(&self, now_us: u64) -> bool {
@@ -136,12 +137,13 @@ impl MembershipTracker {
         match self.start.stage {
             RecoveryStage::Discovering => self.choose_incarnation(now_us),
             RecoveryStage::StoringIncarnation { sequence } if self.log.is_synced(sequence) => {
-                self.enter_stage(RecoveryStage::Copying);
-                self.progress.incarnations.0[self.cluster.get_own_index()] = self.incarnation.expect("it was chosen");
+                self.enter_stage(RecoveryStage::Transferring);
+                self.persistent_state.incarnations.0[self.cluster.get_own_index()] =
+                    self.incarnation.expect("it was chosen");
                 self.publish_membership();
-                self.advance_copies(now_us);
+                self.advance_transfers(now_us);
             }
-            RecoveryStage::Copying | RecoveryStage::Registered { .. } => self.advance_copies(now_us),
+            RecoveryStage::Transferring | RecoveryStage::Registered { .. } => self.advance_transfers(now_us),
             RecoveryStage::Completing { sequence } if self.log.is_synced(sequence) => {
                 self.enter_stage(RecoveryStage::Active);
                 self.effects.push_back(Effect::Activate);
@@ -167,20 +169,20 @@ impl MembershipTracker {
                 false => RecoveryWait::SameLedger { foreign },
             });
         }
-        let known = self.progress.incarnations.0[self.cluster.get_own_index()];
-        let known = known.max(self.progress.chosen_incarnation);
+        let known = self.persistent_state.incarnations.0[self.cluster.get_own_index()];
+        let known = known.max(self.persistent_state.chosen_incarnation);
         let incarnation =
             Incarnation { slot: newest_slot.max(known.slot), counter: known.counter + 1, nonce: self.start.nonce };
         (self.incarnation, self.start.chosen_us) = (Some(incarnation), now_us);
-        self.progress.chosen_incarnation = incarnation;
+        self.persistent_state.chosen_incarnation = incarnation;
         let sequence = self.append_persistent_state();
         self.enter_stage(RecoveryStage::StoringIncarnation { sequence });
     }
 
-    fn advance_copies(&mut self, now_us: u64) {
-        let (epoch, settings) = (self.progress.epochs.current, &self.cluster.settings);
+    fn advance_transfers(&mut self, now_us: u64) {
+        let (epoch, settings) = (self.persistent_state.epochs.current, &self.cluster.settings);
         let is_named = Some(epoch.record.incarnations.0[settings.own_index]) == self.incarnation;
-        if self.start.stage == RecoveryStage::Copying && is_named {
+        if self.start.stage == RecoveryStage::Transferring && is_named {
             let expiry_slot =
                 compute_superseded_expiry_slot(epoch.block.slot, self.get_fence_slots(), settings.lifetime_slots);
             self.enter_stage(RecoveryStage::Registered { number: epoch.record.number, expiry_slot });
@@ -189,7 +191,7 @@ impl MembershipTracker {
             RecoveryStage::Registered { number, .. } => number,
             _ => EpochNumber::MAX,
         };
-        let copied = self.find_copied_epoch(now_us, |rules, sources, number| {
+        let transferred = self.find_transferred_epoch(now_us, |rules, sources, number| {
             rules.permits_start(sources, number >= registered_number)
         });
         // A quorum of scanners decides a record. The fee payers that they must watch come with the replies.
@@ -197,19 +199,19 @@ impl MembershipTracker {
         let active = (self.cluster.peers - self.silent).filter(|peer| self.peers[peer].is_active());
         let replied = self.find_replied_peers();
         let has_replies = replied.len() + 1 >= self.cluster.get_quorum_size();
-        if copied.is_some()
+        if transferred.is_some()
             || needs_blocks && has_replies && (active - replied - self.find_failing_peers(now_us)).is_empty()
         {
             self.start_block_scan();
         }
-        let Some((number, sources)) = copied else {
-            self.request_copies(now_us);
+        let Some((number, sources)) = transferred else {
+            self.request_transfers(now_us);
             return self.start.wait = Some(self.describe_start_wait(now_us, replied));
         };
         if self.decide_start_stop(number, self.is_discovery_over(now_us)) {
             self.start.sources = sources;
-            self.progress.is_complete = true;
-            let sequence = self.complete_copy(number);
+            self.persistent_state.is_complete = true;
+            let sequence = self.complete_transfers(number);
             self.enter_stage(RecoveryStage::Completing { sequence });
         }
     }
@@ -222,7 +224,7 @@ impl MembershipTracker {
         if replied.len() + 1 < self.cluster.get_quorum_size() || !(missing - self.silent - failing).is_empty() {
             return RecoveryWait::Replies { missing, failing };
         }
-        if self.find_copied_epoch(now_us, |rules, sources, _| rules.covers_refusals(sources)).is_none() {
+        if self.find_transferred_epoch(now_us, |rules, sources, _| rules.covers_refusals(sources)).is_none() {
             return self.describe_member_wait(now_us);
         }
         match self.start.get_expiry_slot() {
@@ -239,9 +241,9 @@ mod tests {
     #[test]
     fn no_stage_skips_the_copies_or_follows_the_end() {
         use RecoveryStage::*;
-        assert!(Copying.can_precede(Completing { sequence: 1 }));
+        assert!(Transferring.can_precede(Completing { sequence: 1 }));
         for (stage, next) in
-            [(Discovering, Copying), (Copying, Active), (Active, Discovering), (Superseded, Discovering)]
+            [(Discovering, Transferring), (Transferring, Active), (Active, Discovering), (Superseded, Discovering)]
         {
             assert!(!stage.can_precede(next), "stage={stage:?}, next={next:?}");
         }

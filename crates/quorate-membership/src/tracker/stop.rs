@@ -49,9 +49,10 @@ impl MembershipTracker {
         self.stops.record_heartbeat(sender, heartbeat);
         match heartbeat.get_extension().stop {
             // A rollback can bring back a stop that was lifted, until the start lifts it again.
-            Some(stop) if heartbeat.phase != Phase::Active && self.progress.stops.has_lifted(sender, stop.id) => {}
-            Some(stop) => self.progress.stops.set_stop(sender, stop.id),
-            None if heartbeat.phase == Phase::Active => self.progress.stops.lift_stop(sender),
+            Some(stop)
+                if heartbeat.phase != Phase::Active && self.persistent_state.stops.has_lifted(sender, stop.id) => {}
+            Some(stop) => self.persistent_state.stops.set_stop(sender, stop.id),
+            None if heartbeat.phase == Phase::Active => self.persistent_state.stops.lift_stop(sender),
             None => {}
         }
     }
@@ -94,18 +95,18 @@ impl MembershipTracker {
     }
 
     pub fn handle_resume_command(&mut self) {
-        self.progress.stops.revoke_known_stops(self.cluster.get_own_index());
+        self.persistent_state.stops.revoke_known_stops(self.cluster.get_own_index());
         self.append_persistent_state();
     }
 
     fn get_own_stop(&self) -> Option<StopId> {
-        self.progress.stops.get_stop(self.cluster.get_own_index())
+        self.persistent_state.stops.get_stop(self.cluster.get_own_index())
     }
 
     /// `None` takes a new id, which no resume has revoked.
     fn set_stop_id(&mut self, id: Option<StopId>) {
         let id = id.unwrap_or(self.start.nonce.wrapping_add(self.log.appended_sequence));
-        self.progress.stops.set_stop(self.cluster.get_own_index(), id);
+        self.persistent_state.stops.set_stop(self.cluster.get_own_index(), id);
         self.stops.id_sequence = self.append_persistent_state();
     }
 
@@ -113,7 +114,7 @@ impl MembershipTracker {
     pub(super) fn advance_stop(&mut self, now_us: u64) {
         if !self.local.is_stopped {
             (self.stops.expiry_slot, self.stops.command_us, self.stops.wait_start_times_us) = Default::default();
-            return self.progress.stops.lift_stop(self.cluster.get_own_index());
+            return self.persistent_state.stops.lift_stop(self.cluster.get_own_index());
         }
         if self.get_own_stop().is_none() {
             self.set_stop_id(None);
@@ -129,7 +130,7 @@ impl MembershipTracker {
     fn report_awaited_members(&mut self, now_us: u64) {
         let is_final = self.find_final_stop().is_some();
         self.stops.command_us.take_if(|command_us| is_final || now_us >= *command_us + COMMAND_LIFETIME_US);
-        let has_same_stop = |index: ExecutorIndex| self.progress.stops.get_stop(index) == self.get_own_stop();
+        let has_same_stop = |index: ExecutorIndex| self.persistent_state.stops.get_stop(index) == self.get_own_stop();
         let has_majority = self.cluster.members.filter(has_same_stop).len() >= self.cluster.get_quorum_size();
         let is_waiting = self.stops.command_us.is_some() && has_majority;
         let lacking = self.get_members().filter(|member| is_waiting && self.find_stop_expiry_slot(member).is_none());
@@ -159,7 +160,7 @@ impl MembershipTracker {
     /// Returns the id of this executor's stop if nothing can land any more, whatever happens to a minority's disks. Every
     /// certificate has the vote of a member.
     pub(super) fn find_final_stop(&self) -> Option<StopId> {
-        let id = Some(self.create_stop_status()?.id).filter(|&id| !self.progress.stops.is_revoked(id))?;
+        let id = Some(self.create_stop_status()?.id).filter(|&id| !self.persistent_state.stops.is_revoked(id))?;
         let has_expired =
             |member| self.find_stop_expiry_slot(member).is_some_and(|slot| slot <= self.get_decided_slot());
         self.get_members().iter().all(has_expired).then_some(id)
@@ -206,29 +207,29 @@ impl MembershipTracker {
     }
 
     fn inherit_revocations(&mut self) {
-        let mut stops = self.progress.stops;
+        let mut stops = self.persistent_state.stops;
         self.iter_replies(0).for_each(|(_, reply)| stops.merge_revocations(&reply.stops));
-        self.progress.stops = stops;
+        self.persistent_state.stops = stops;
     }
 
     /// Returns the stops that the sources and the other heard peers have, or that a source knows this executor to have had.
     fn iter_known_stops(&self) -> impl Iterator<Item = StopId> {
         let own_index = self.cluster.get_own_index();
-        let copied = self
+        let transferred = self
             .iter_replies(0)
             .flat_map(move |(peer, reply)| [peer, own_index].map(|index| reply.stops.get_stop(index)));
-        let heard = self.stops.stopped_peers.iter().map(|peer| self.progress.stops.get_stop(peer));
-        copied.chain(heard).flatten()
+        let heard = self.stops.stopped_peers.iter().map(|peer| self.persistent_state.stops.get_stop(peer));
+        transferred.chain(heard).flatten()
     }
 
     fn list_unrevoked_stops(&self) -> Vec<StopId> {
-        self.iter_known_stops().filter(|&id| !self.progress.stops.is_revoked(id)).collect()
+        self.iter_known_stops().filter(|&id| !self.persistent_state.stops.is_revoked(id)).collect()
     }
 
     /// Returns a revoked stop that a majority with this executor may still have, because the resume has reached only others.
     fn find_partly_resumed_stop(&self) -> Option<StopId> {
         self.iter_known_stops().find(|&id| {
-            let resumed = self.progress.stops.find_resumed_executors(id);
+            let resumed = self.persistent_state.stops.find_resumed_executors(id);
             !resumed.contains(self.cluster.get_own_index()) && resumed.len() < self.cluster.get_quorum_size()
         })
     }
@@ -237,7 +238,8 @@ impl MembershipTracker {
     /// become a new one.
     fn adopt_stops(&mut self, ids: &[StopId]) {
         let Some(&first_id) = ids.first() else { return };
-        let own_id = self.get_own_stop().filter(|&id| self.local.is_stopped && !self.progress.stops.is_revoked(id));
+        let own_id =
+            self.get_own_stop().filter(|&id| self.local.is_stopped && !self.persistent_state.stops.is_revoked(id));
         let id = Some(first_id).filter(|_| ids.iter().chain(&own_id).all(|&id| id == first_id));
         if !self.local.is_stopped {
             self.set_stop_flag(true);

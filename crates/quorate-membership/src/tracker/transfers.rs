@@ -8,7 +8,7 @@ use super::{Effect, MembershipTracker};
 
 impl MembershipTracker {
     pub fn create_catch_up_request(&self) -> CatchUpRequest {
-        CatchUpRequest { incarnations: self.progress.incarnations, epochs: self.progress.epochs }
+        CatchUpRequest { incarnations: self.persistent_state.incarnations, epochs: self.persistent_state.epochs }
     }
 
     /// Appends the requester's incarnation and epoch, and `final_block`, which must be synced before
@@ -18,8 +18,8 @@ impl MembershipTracker {
         self.merge_epochs(&request.epochs);
         let incarnation = self.incarnation.filter(|_| self.phase != Phase::Starting)?;
         // A requester may repeat a failing copy for hours, and the log of a recovering source is not truncated.
-        if !self.log.has_appended(&self.progress) || final_block > self.progress.final_block {
-            self.progress.final_block = self.progress.final_block.max(final_block);
+        if !self.log.has_appended(&self.persistent_state) || final_block > self.persistent_state.final_block {
+            self.persistent_state.final_block = self.persistent_state.final_block.max(final_block);
             self.append_persistent_state();
         }
         Some(incarnation)
@@ -28,16 +28,16 @@ impl MembershipTracker {
     /// The caller must not send a reply of the phase [`Phase::Starting`].
     pub fn create_catch_up_reply(&self, followed: BlockTime, verified: BlockTime) -> CatchUpReply {
         CatchUpReply {
-            incarnations: self.progress.incarnations,
+            incarnations: self.persistent_state.incarnations,
             phase: self.phase,
-            epochs: self.progress.epochs,
-            copied_number: self.copies.durable_number,
+            epochs: self.persistent_state.epochs,
+            transferred_epoch: self.transfers.durable_number,
             followed,
             verified,
-            retention_watermark: self.progress.retention_watermark,
-            doubtful_blocks: self.progress.doubtful_blocks,
-            stops: self.progress.stops,
-            document: self.copies.document.id,
+            retention_watermark: self.persistent_state.retention_watermark,
+            doubtful_blocks: self.persistent_state.doubtful_blocks,
+            stops: self.persistent_state.stops,
+            document: self.transfers.document.id,
         }
     }
 
@@ -54,13 +54,13 @@ impl MembershipTracker {
             self.raise_retention_watermark(reply.retention_watermark);
             reply.doubtful_blocks.into_iter().for_each(|blocks| self.add_doubtful_blocks(blocks));
         }
-        self.copies.record_result(now_us, peer, reply);
+        self.transfers.record_result(now_us, peer, reply);
     }
 
     /// Reports what the first `outcome_count` outcomes of the store include. They are synced.
     pub fn raise_coverage(&mut self, coverage: Coverage, outcome_count: u64) {
         self.raise_outcome_count(outcome_count);
-        let Coverage { followed, verified, checkpoint, positions } = &mut self.progress.coverage;
+        let Coverage { followed, verified, checkpoint, positions } = &mut self.persistent_state.coverage;
         *followed = coverage.followed.max(*followed);
         *verified = coverage.verified.max(*verified);
         *checkpoint = coverage.checkpoint.max(*checkpoint);
@@ -72,14 +72,14 @@ impl MembershipTracker {
     pub(super) fn start_block_scan(&mut self) {
         let replies =
             Vec::from_iter(self.iter_replies(0).map(|(_, reply)| reply).filter(|reply| reply.phase.has_data()));
-        if self.is_scanning || replies.is_empty() && !self.progress.is_complete {
+        if self.is_scanning || replies.is_empty() && !self.persistent_state.is_complete {
             return;
         }
         let mut followed_blocks = Vec::from_iter(replies.iter().map(|reply| reply.followed));
         followed_blocks.sort_unstable();
         let quorum_block = followed_blocks.into_iter().nth_back(self.cluster.get_quorum_size() - 1);
         let verified_blocks = replies.iter().map(|reply| reply.verified).chain(quorum_block);
-        let followed = verified_blocks.fold(self.progress.coverage.followed, BlockTime::max);
+        let followed = verified_blocks.fold(self.persistent_state.coverage.followed, BlockTime::max);
         self.is_scanning = true;
         self.effects.push_back(Effect::StartBlockScan { followed });
     }

@@ -21,9 +21,9 @@ impl MembershipTracker {
     /// Extends [`PersistentState::doubtful_blocks`](quorate_wire::PersistentState::doubtful_blocks), without the ranges that
     /// the watermark has passed.
     pub fn add_doubtful_blocks(&mut self, blocks: [BlockTime; 2]) {
-        let ranges = self.progress.doubtful_blocks.into_iter().chain([blocks]);
-        self.progress.doubtful_blocks = ranges
-            .filter(|[_, last]| last.slot >= self.progress.retention_watermark)
+        let ranges = self.persistent_state.doubtful_blocks.into_iter().chain([blocks]);
+        self.persistent_state.doubtful_blocks = ranges
+            .filter(|[_, last]| last.slot >= self.persistent_state.retention_watermark)
             .reduce(|[first, last], other| [first.min(other[0]), last.max(other[1])]);
     }
 
@@ -33,10 +33,10 @@ impl MembershipTracker {
         // The intents below the watermark must have expired here too.
         let expired_slot = self.local.followed_slot.saturating_sub(self.cluster.settings.lifetime_slots);
         // An executor stores no further outcome below its watermark, so one that lacks refusals copies them first.
-        let copied_slot = if self.is_synced() { Slot::MAX } else { self.progress.coverage.checkpoint.slot };
+        let copied_slot = if self.is_synced() { Slot::MAX } else { self.persistent_state.coverage.checkpoint.slot };
         self.raise_retention_watermark(highest_slot.unwrap_or(0).min(expired_slot).min(copied_slot));
         self.watermarks.synced_slot =
-            std::mem::replace(&mut self.watermarks.appended_slot, self.progress.retention_watermark);
+            std::mem::replace(&mut self.watermarks.appended_slot, self.persistent_state.retention_watermark);
     }
 
     /// Returns [`View::member_watermarks`](quorate_wire::View::member_watermarks).

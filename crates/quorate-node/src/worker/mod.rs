@@ -243,7 +243,7 @@ impl<D: Driver> ShardWorker<D> {
 
     /// Starts the intents of the held calls.
     fn release_calls(&mut self) {
-        let (calls, feed_slot) = (self.calls.release_calls(), self.node.feed_slot.load(Ordering::Relaxed));
+        let (calls, feed_slot) = (self.calls.release_calls(), self.node.slots.feed_slot.load(Ordering::Relaxed));
         self.outgoing.extend(calls.iter().map(|call| RouterInput::Reply(call.waiter.clone(), Reply::Accepted)));
         self.shard.handle_client_requests(calls, |request| {
             let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);

@@ -9,7 +9,7 @@
 //!                               ◀───────   Outcomes, Unfinished, Spending, Reply
 //! ```
 //!
-//! A few outcomes, the newest, and a supplier's [history](crate::HistoryCopy) are sent without an offer.
+//! A few outcomes, the newest, and a supplier's [history](crate::HistoryTransfer) are sent without an offer.
 //! The requester passes all of them to [`merge_outcomes`]. Each
 //! caller applies its own quorum rule to the replies.
 

@@ -1,4 +1,4 @@
-use quorate_rules::{CopyRules, Endorsers, Epoch, EpochKnowledge, EpochRecord, Incarnations, Sources};
+use quorate_rules::{Endorsers, Epoch, EpochKnowledge, EpochRecord, Incarnations, SourceRules, Sources};
 use quorate_types::{BlockTime, ExecutorSet};
 
 fn create_epoch(number: u64, slot: u64) -> Epoch {
@@ -61,7 +61,7 @@ fn start_needs_the_refusals_and_the_votes() {
         let [members, all, active, synced, with_data, past_expiry] = sets.map(ExecutorSet);
         let sources =
             Sources { all, active, with_data, undamaged: with_data, synced, past_expiry, forced: ExecutorSet::EMPTY };
-        let rules = CopyRules { executors: ExecutorSet(0b11111), members, quorum_size: 3 };
+        let rules = SourceRules { executors: ExecutorSet(0b11111), members, quorum_size: 3 };
         assert_eq!(rules.permits_start(&sources, is_registered), expected, "name={name}");
     }
 }

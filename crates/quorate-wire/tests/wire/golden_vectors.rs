@@ -325,7 +325,7 @@ fn encodings_match_the_golden_vectors() {
         incarnations: INCARNATIONS,
         phase: Phase::Recovering,
         epochs: EPOCHS,
-        copied_number: Some(4),
+        transferred_epoch: Some(4),
         followed: create_block(299),
         verified: create_block(298),
         retention_watermark: 17,

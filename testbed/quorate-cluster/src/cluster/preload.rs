@@ -35,14 +35,14 @@ pub fn preload_intents(configs: &[ExecutorConfig], intent_count: u64) -> Result<
 /// every outcome from each peer.
 fn record_shared_history(directory: &DataDirectory, outcome_count: u64) -> Result<()> {
     let block = BlockTime { slot: create_preloaded_outcome(0).slot, time_ms: 0 };
-    let progress = PersistentState {
+    let persistent_state = PersistentState {
         coverage: Coverage { checkpoint: BlockTime { slot: block.slot + 1, ..block }, ..Coverage::from_block(block) },
         outcome_count,
         ..PersistentState::from_init()
     };
     let mut batch = RecordBatch::new();
     batch.push_with(|output| {
-        LogRecord::PersistentState(Box::new(progress)).encode(quorate_wire::ClusterVersion::NEWEST, output)
+        LogRecord::PersistentState(Box::new(persistent_state)).encode(quorate_wire::ClusterVersion::NEWEST, output)
     });
     let (log, _) = Log::open(directory, SilentListener)?;
     log.append(&batch);

@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
 use futures::{FutureExt, StreamExt};
 use quorate_node::{BlockEntry, Task};
-use quorate_recovery::{run_audits, run_comparisons, run_gap_copy, serve_transfers, skip_blocks};
+use quorate_recovery::{run_audits, run_comparisons, run_gap_transfer, serve_transfers, skip_blocks};
 use quorate_types::{ExecutorIndex, IntentKey, Slot};
 use quorate_wire::{CatchUpRequest, Clock};
 
@@ -50,7 +50,7 @@ impl Process {
             self.spawn(async |node| node.run_spending_sums().await);
         }
         self.spawn(async |node| node.run_gap_lookups().await);
-        self.spawn(async |node| _ = run_gap_copy(&*node, async |peer| connect_to_peer(&node, peer).await).await);
+        self.spawn(async |node| _ = run_gap_transfer(&*node, async |peer| connect_to_peer(&node, peer).await).await);
         self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
         if !self.node.get_driver().get_machine().settings.executors_without_audit.contains(self.index) {
             self.spawn(async |node| {

@@ -5,7 +5,7 @@ use std::io;
 use quorate_types::{BlockTime, ExecutorIndex, OutcomeFilter, Slot};
 use quorate_wire::{CatchUpReply, CatchUpRequest, Clock, Selection, Store};
 
-use crate::gap_copy::try_open_gap;
+use crate::gap_transfer::try_open_gap;
 use crate::transfer::{Transfer, TransferCounts, TransferEnd, TransferResult};
 use crate::{CatchUpStream, Host};
 
@@ -14,7 +14,7 @@ const SUPPLIER_POLL_INTERVAL_US: u64 = 10_000;
 
 /// Returns once this store has synced every outcome that `peer` had before its reply, and the shards have appended their
 /// closes of its unfinished intents.
-pub async fn copy_state(
+pub async fn transfer_state(
     host: &impl Host,
     peer: ExecutorIndex,
     stream: &mut impl CatchUpStream,

@@ -10,7 +10,7 @@ use crate::{CatchUpStream, Host};
 
 const RETRY_INTERVAL_US: u64 = 100_000;
 
-/// Leaves the `outcome_count` outcomes before `end` to [`run_gap_copy`], unless they are few or the start is over. Returns
+/// Leaves the `outcome_count` outcomes before `end` to [`run_gap_transfer`], unless they are few or the start is over. Returns
 /// whether a gap is open.
 pub(crate) async fn try_open_gap(host: &impl Host, outcome_count: u64, end: Option<BlockTime>) -> bool {
     let state = host.get_recovery_state();
@@ -26,7 +26,7 @@ pub(crate) async fn try_open_gap(host: &impl Host, outcome_count: u64, end: Opti
 
 /// Waits for the end of the start, and fills the gap that it has left. Returns false if there was none.
 /// `connect` opens a stream to a peer.
-pub async fn run_gap_copy<S: CatchUpStream>(
+pub async fn run_gap_transfer<S: CatchUpStream>(
     host: &impl Host,
     connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
 ) -> bool {
