@@ -178,3 +178,11 @@ A review found two costs that remain:
 
 Two of 979 triggers missed. **Wrong guess:** a larger heartbeat. The heartbeats of any version exceed that link. Its full queue dropped nearly all of them while other packets passed, so the peers
 were not silent, and the round trip kept its last value of 139 ms while the echo grew 600 ms old. The ingress was slow only in the moments when three peers suspected it at once. The age of the echo now counts as outbound delay.
+
+## Two faults, after the refusals' batches
+
+180 scenarios with faults of two executors, among the 700 seeds from 940000 at 1,500/s at most, missed 17 uncontested and 11 contested triggers of 729,696, in five scenarios. None was fixed.
+
+- **The stale pin** (940693, all 17) has three executors. While one was cut off, the only quorum included one whose feed lagged by 2 s. The bot beside that one still had the old default pin for 80 ms after the
+  partition, and the executor that had just returned accepted the request and closed it as `stale_pin`. Why its gateway did not reject the pin was not traced.
+- **940464** has a restarting executor, one with a wrong price, and two requests, so all three others must agree across 115 ms. Its second round split again.

@@ -65,7 +65,7 @@ impl<W> Intent<W> {
     /// the member's request, and `is_expired` that it and the batch are past their deadlines.
     pub fn permits_client(&self, is_known: bool, is_expired: bool) -> bool {
         match &self.stage {
-            Stage::Voting(voting) => is_expired || is_known && voting.is_ingress(),
+            Stage::Voting(_) => is_expired || is_known,
             // Another executor than the ingress would ask for the acknowledgements of every member.
             Stage::Finished(finished) => finished.outcome.get_signature().is_none() || self.is_announced,
         }

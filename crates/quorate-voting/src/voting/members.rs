@@ -56,10 +56,6 @@ impl Voting {
         self.records.merge_refused_request(request);
     }
 
-    pub fn is_ingress(&self) -> bool {
-        self.is_ingress
-    }
-
     /// Notes that a client waits for a member of the batch, whose request adds nothing to the known one.
     pub fn join_client(&mut self) {
         self.is_ingress = true;

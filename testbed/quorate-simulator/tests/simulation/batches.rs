@@ -264,6 +264,23 @@ fn repeated_records_keep_a_batch_together_even_at_an_executor_without_a_build() 
 }
 
 #[test]
+fn resend_to_another_executor_after_the_failure_of_the_ingress_splits_no_batch() {
+    let mut world = start_world(create_batch_settings());
+    world.apply_fault(FaultKind::SlowBuild { delay_us: 3 * MS }.with_targets(ALL));
+    fire_batch(&mut world, A, |trigger| Trigger { is_abandoned: true, ..trigger });
+    world.run_for(4 * MS);
+    kill_executors(&mut world, &[A]);
+    world.run_for(6 * MS);
+    let (token, pin) = (Some(TokenId::from_name("capped")), Pin::First { is_unchanged: true });
+    let call = world.fire_trigger(&Trigger { intent_number: 4, token, pin, window_ms: 290, ..create_trigger(B) });
+    let outcome = await_outcome(&mut world, call);
+    assert!(outcome.key == call.key && outcome.get_signature().is_some(), "outcome={outcome:?}");
+    let work = world.get_history().work;
+    assert!(work.vote_count > 0 && work.vote_count == 6 * work.vote_message_count, "work={work:?}");
+    finish_run(&mut world);
+}
+
+#[test]
 fn higher_priority_is_built_first() {
     let mut world = start_world(create_batch_settings());
     world.apply_fault(FaultKind::SlowBuild { delay_us: MS }.with_targets(ALL));
