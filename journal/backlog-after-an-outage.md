@@ -67,6 +67,8 @@ They landed together, so only their sum was measured on processes. `quorate-repl
 So the refusal's own steps cost about as much as a landing. A batch keeps the size that it had, which is small below 60,000/s.
 
 On the quiet machine, one run of the whole `outages.toml` then missed 5,611 of 2,397,863 triggers with a quorum, and left none pending. Refusals reached 62,000/s, and the largest executor took 1.1 GB.
+After the pause and the ledger's outage, only the first second had misses: 2 and 8% of its triggers. After the power loss the slowest executor was ready in 2.43 s, and the third second missed 10%, so the target of 2 s is missed.
+The sources' threads then waited for the shared background CPUs for two thirds of the time. They now use all of an executor's CPUs until its own start has ended, which was not timed.
 
 ## Wrong guesses
 

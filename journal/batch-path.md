@@ -103,7 +103,8 @@ The right mix depends on where the triggers are, so the ingress chooses, from th
 | The nearest quorum | 3.5 and 7.0% | 41, 40 |
 | Equal shares | 8.5 and 9.6% | 39, 40 |
 
-Equal shares overloaded the smaller executors. A build therefore counts as 16 ms plus its executor's backlog.
+Equal shares overloaded the smaller executors. A build therefore counts as 16 ms plus its executor's backlog. **That form was not timed on processes,** so no gain over the nearest quorum is measured.
+In a unit test, 4 ms more backlog in Frankfurt moves the shares to at least 76 and at most 64%. The batch messages for records and a submitter's turn of 8 ms under a backlog, against 1.22 to 1.29 copies per intent, were not timed alone either.
 
 ## Not done
 
