@@ -75,4 +75,7 @@ Under Tower, 11 to 23% of the transfers got only 503s, against 4% in the one run
 In those three runs the vault had sweeps whose signatures no keeper had printed. One run was traced: the SDK had kept resending to the executor whose validator had exited, until its timeout of 60 s, and the keeper
 then dropped the id. That executor had told its clients that it was healthy. It now reports `is_slow` while its node trails the quorum's pin by over three blocks, and the keeper settles an id in doubt.
 
-Not run: a provider, the upstream plugin with this client, and a public cluster's volume.
+`tests/solana/test_streams.py` also passed with Yellowstone's own plugin 15.2.1 in the validator, once under Alpenglow and once under Tower, with no change.
+That covers the three subscriptions, cut streams and a restart of the validator. CI does not repeat it.
+
+Not run: a provider, and a public cluster's volume.
