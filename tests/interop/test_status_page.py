@@ -13,7 +13,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
-from conftest import Cluster, get_binary_path
+from conftest import Cluster, get_binary_path, run_cluster
 from playwright.sync_api import Browser, BrowserType, Error, Locator, Page, Route, expect, sync_playwright
 
 TIMEOUT_S = 30
@@ -417,3 +417,14 @@ def test_page_shows_a_failed_transaction_as_an_error(browser: Browser, failing_c
         expect(explanation.locator("strong.error")).to_have_text("landed and failed")
         expect(explanation).to_contain_text(answer["execution_error"])
         expect(page.locator("#ledger tr", has_text="Landed and failed").locator("td").last).to_have_text("1")
+
+
+def test_page_shows_the_verdict_of_every_group(browser: Browser, tmp_path: Path) -> None:
+    with run_cluster(get_binary_path(), tmp_path, "--group-count=2") as cluster, browser.new_page() as page:
+        page.goto(cluster.description["executors"][0]["http_url"])
+        sign_in(page, cluster.description["api_token"])
+        rows = page.locator("#groups tr")
+        expect(rows).to_contain_text(["Group", re.compile("^g0Serving"), re.compile("^g1Serving.*g1-")])
+        expect(page.locator("#scope")).to_contain_text("A new intent of group g0")
+        run_quorate(cluster, "fault", "kill", "g1")
+        expect(rows).to_contain_text(["Group", re.compile("^g0Serving"), re.compile("^g1No answer")])
