@@ -28,7 +28,7 @@ fn executor_knows_its_group_and_no_other_group_accepts_its_data_directory() {
     assert_eq!(config.fee_payers, cluster.configs[0].fee_payers);
 
     let path = cluster.layout.get_data_directory(&config.name);
-    assert_error(DataDirectory::open(&path, cluster.configs[1].get_group_key(), 1), "cluster_id");
+    assert_error(DataDirectory::open(&path, cluster.configs[1].get_group_key(), 1), "cluster_id or group");
     DataDirectory::open(&path, config.get_group_key(), 1).unwrap();
 
     let endpoints = ClientConfig::load(&cluster.layout.get_client_config_path("liquidator")).unwrap().endpoints;

@@ -88,7 +88,7 @@ impl DataDirectory {
         let [low, high, stored_index, _] = identity.get_values();
         let stored_cluster_id = u128::from(high) << 64 | u128::from(low);
         for (field, expected, actual) in [
-            ("cluster_id", format!("{cluster_id:032x}"), format!("{stored_cluster_id:032x}")),
+            ("cluster_id or group", format!("{cluster_id:032x}"), format!("{stored_cluster_id:032x}")),
             ("executor_index", executor_index.to_string(), stored_index.to_string()),
         ] {
             if expected != actual {

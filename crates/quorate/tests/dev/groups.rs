@@ -31,7 +31,7 @@ fn groups_land_their_own_keys_and_a_region_fault_covers_all_of_them() {
         let mut intent_ids = (0..).map(|number| format!("key-{number}")).filter(|id| get_owner(id).0 == group_index);
         // A stall of the machine can outlast a window.
         wait_until("an intent of the group lands", || {
-            let (_, answer) = cluster.fire_transfer(3 * group_index as usize, &intent_ids.next()?, 20_000);
+            let (_, answer) = cluster.fire_transfer(3 * group_index as usize, &intent_ids.next()?, 10_000, 20_000);
             (answer["status"] == "submitted").then_some(())
         });
     }

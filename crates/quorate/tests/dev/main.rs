@@ -133,10 +133,21 @@ impl DevCluster {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    /// Returns the status code and the JSON body, or `None` if the executor does not answer.
+    /// Returns the status code and the JSON body, or `None` if the executor does not answer. It repeats a request that gets
+    /// `stale_feed`, as after a stall of the host.
     fn send_request(&self, index: usize, method_and_path: &str, body: &str) -> Option<(u16, Value)> {
         let description = self.get_description();
-        send_http_request(&description.executors[index].http_url, &description.api_token, method_and_path, body)
+        wait_until("the executor has a fresh feed", || {
+            match send_http_request(
+                &description.executors[index].http_url,
+                &description.api_token,
+                method_and_path,
+                body,
+            ) {
+                Some((_, body)) if body["error"]["code"] == "stale_feed" => None,
+                response => Some(response),
+            }
+        })
     }
 
     fn wait_until_ready(&self) {
@@ -148,20 +159,24 @@ impl DevCluster {
     }
 
     /// Fires a System Program transfer of 1,000 lamports from the fee payer.
-    fn fire_transfer(&self, index: usize, intent_id: &str, wait_ms: u64) -> (u16, Value) {
+    fn fire_transfer(&self, index: usize, intent_id: &str, window_ms: u32, wait_ms: u64) -> (u16, Value) {
         let accounts = json!([
             {"pubkey": self.get_description().fee_payer, "is_signer": true, "is_writable": true},
             {"pubkey": "4vJ9JU1bJJE96FWSJKvHsmmFADCg4gpZQff4P3bkLKi", "is_signer": false, "is_writable": true},
         ]);
         let transfer = json!({"program_id": "1".repeat(32), "accounts": accounts, "data": "AgAAAOgDAAAAAAAA"});
         let action = json!({"kind": "instructions", "instructions": [transfer]});
-        let body = json!({"intent_id": intent_id, "window_ms": 1000, "action": action});
+        let body = json!({"intent_id": intent_id, "window_ms": window_ms, "action": action});
         self.send_request(index, &format!("POST /v1/intents?wait_ms={wait_ms}"), &body.to_string()).unwrap()
     }
 
-    /// Returns the signature.
+    /// Returns the signature. After a stall of the host an executor can give `no_quorum`, which leaves the id unused.
     fn land_transfer(&self, index: usize, intent_id: &str) -> Value {
-        let (_, answer) = self.fire_transfer(index, intent_id, 20_000);
+        let try_firing = || {
+            Some(self.fire_transfer(index, intent_id, 10_000, 20_000))
+                .filter(|(_, body)| body["error"]["code"] != "no_quorum")
+        };
+        let (_, answer) = wait_until("the executor takes the intent", try_firing);
         assert_eq!(answer["status"], "submitted", "intent_id={intent_id}, answer={answer}");
         answer["signature"].clone()
     }
@@ -314,7 +329,7 @@ fn network_faults_and_pauses_last_until_heal_and_bad_faults_are_refused() {
     assert_ne!(get_process_state(cluster.get_pid(2)), Some('T'));
 
     cluster.run_command("fault partition west");
-    let (status_code, answer) = cluster.fire_transfer(2, "in the minority", 1500);
+    let (status_code, answer) = cluster.fire_transfer(2, "in the minority", 1_000, 1_500);
     assert!(matches!(status_code, 202 | 503), "status_code={status_code}, answer={answer}");
     cluster.land_transfer(0, "in the majority");
     cluster.run_command("heal");

@@ -243,7 +243,7 @@ fn stop_of_one_executor_of_the_earlier_release_applies_to_all_until_a_resume() {
     std::fs::write(released.get_path("cluster/data/east-2/stopped"), []).unwrap();
     let cluster = DevCluster::start(released.directory.path(), "dev");
     for index in 0..3 {
-        let (_, answer) = cluster.fire_transfer(index, &format!("stopped/{index}"), 20_000);
+        let (_, answer) = cluster.fire_transfer(index, &format!("stopped/{index}"), 1_000, 20_000);
         assert!(answer["reason"] == "stopped" || answer["error"]["code"] == "stopped", "answer={answer}");
     }
     cluster.run_command("resume");

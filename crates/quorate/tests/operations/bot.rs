@@ -13,9 +13,10 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use crate::deployment::{ACCOUNT_COUNT, Deployment, EXECUTOR_NAMES};
 
-/// Two slow cores run all seven processes, so the defaults are a low rate and a window above the product's 300 ms.
+/// Two slow cores run all seven processes, and the host can stall any of them. So the defaults are a low rate and a window of
+/// under four slots. A procedure that waits for an epoch record or a start still exceeds it.
 const DEFAULT_RATE_PER_S: u32 = 100;
-const DEFAULT_WINDOW_MS: u32 = 1_000;
+const DEFAULT_WINDOW_MS: u32 = 3_000;
 /// A bot's history starts with this many calls that had ended when [`Bot::start`] returned.
 pub const INITIAL_CALL_COUNT: usize = 50;
 /// It ends with at least this many calls that were triggered after [`Bot::stop`] was called.

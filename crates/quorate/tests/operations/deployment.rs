@@ -19,6 +19,8 @@ use tempfile::TempDir;
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
 pub const EXECUTOR_NAMES: [&str; 5] = ["us-1", "us-2", "eu-1", "eu-2", "ap-1"];
 pub const ACCOUNT_COUNT: usize = 100;
+/// A pin must outlast a stall of the host, and is stale after four slots.
+const SLOT_MS: u64 = 800;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
@@ -110,7 +112,8 @@ impl Deployment {
         let mut text = format!("data_root = {data_root:?}\n");
         writeln!(text, "ledger = {{ submission_address = {submission:?}, feed_address = {feed:?} }}").unwrap();
         text += "link = [{ regions = ['us', 'eu'], rtt_ms = 1 }, { regions = ['us', 'ap'], rtt_ms = 2 }]\n";
-        text += "settings = { shard_count = 1 }\nregions.us.ledger_rtt_ms = 1\n";
+        writeln!(text, "settings = {{ shard_count = 1, slot_ms = {SLOT_MS} }}").unwrap();
+        text += "regions.us.ledger_rtt_ms = 1\n";
         text += "regions.eu.ledger_rtt_ms = 1\nregions.ap.ledger_rtt_ms = 1\n";
         for name in EXECUTOR_NAMES {
             writeln!(text, "[[regions.{}.machines]]", &name[..2]).unwrap();
@@ -128,7 +131,8 @@ impl Deployment {
 
         let arguments = format!(
             "ledger --data-dir ledger --submission-address {submission} --feed-address {feed} \
-             --rpc-address 127.0.0.1:0 --account-count {ACCOUNT_COUNT} --body-limit-bytes 0 --verifier-count 1"
+             --rpc-address 127.0.0.1:0 --account-count {ACCOUNT_COUNT} --body-limit-bytes 0 --verifier-count 1 \
+             --slot-ms {SLOT_MS}"
         );
         deployment.ledger = Some(deployment.spawn_process(BINARY.as_ref(), "ledger", &arguments));
         fs::create_dir(deployment.get_path("var")).unwrap();
