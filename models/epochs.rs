@@ -5,6 +5,7 @@
 //! of the processes, which covers partitions, pauses and message loss. An interval is `fence_slots + lifetime_slots`.
 
 mod explorer;
+mod handover;
 
 use explorer::{Model, check_model, read_argument};
 
@@ -27,6 +28,11 @@ const IS_EMPTY: u8 = 8;
 /// The disk knows a final slot after the export's bound, so it writes no close with an earlier slot. With
 /// `override=true`, it has verified the blocks that the ledger later purges.
 const HAS_PASSED_BOUND: u8 = 16;
+/// The three flags of a handover are only in a process's memory.
+const HAS_RELEASED: u8 = 32;
+const IS_SEALED: u8 = 64;
+const IS_PLAN_DURABLE: u8 = 128;
+const HANDOVER_FLAGS: u8 = HAS_RELEASED | IS_SEALED | IS_PLAN_DURABLE;
 /// With `property=export`, the details with this value have a slot before the export's bound.
 const EARLY_VALUE: u8 = 1;
 
@@ -81,6 +87,8 @@ struct Executor {
     counted: [u8; 2],
     has_closed_after_vote: bool,
     reply: Reply,
+    /// The target of the handover has this executor's release, or with `property=details` its sealed reply.
+    has_reached_target: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -130,6 +138,10 @@ struct State {
     has_export: bool,
     /// The ledger's nodes no longer have the block of the first landing.
     is_purged: bool,
+    /// The epoch of the record with the handover's plan, or zero.
+    plan_epoch: u8,
+    /// The accepted value of the latest view among the sealed replies.
+    target_details: Details,
 }
 
 impl std::hash::Hash for State {
@@ -166,6 +178,10 @@ enum Action {
     Export(ProcessId),
     VerifyBlocks(ProcessId),
     PurgeBlocks,
+    LandPlanRecord,
+    StorePlan { process: ProcessId, peers: [Option<usize>; EXECUTOR_COUNT] },
+    Release(ProcessId),
+    SealAndReply(ProcessId),
 }
 
 impl State {
@@ -288,6 +304,8 @@ struct EpochModel {
     /// The size of the first in-sync set, or zero for every size.
     first_member_count: u32,
     has_set_records: bool,
+    /// The group is the source of a handover of the id's partition.
+    has_handover: bool,
 }
 
 type Visit<'a> = &'a mut dyn FnMut(Action, State);
@@ -327,7 +345,8 @@ impl EpochModel {
             state.get_process_mut(id).details = process.details.max(requester.details);
         }
         // A join leaves the intents alone that have only votes.
-        let flags = process.flags & !IS_EMPTY & if requester.phase == ACTIVE { !HAS_VOTED } else { u8::MAX };
+        let flags =
+            process.flags & !(IS_EMPTY | HANDOVER_FLAGS) & if requester.phase == ACTIVE { !HAS_VOTED } else { u8::MAX };
         state.get_process_mut(id).flags |= flags | if flags & HAS_VOTED != 0 { HAS_CLOSED } else { 0 };
         (!state.has_exited(id) && !state.has_exited(source)).then(|| self.describe_source(state, source, copy.epoch))
     }
@@ -380,6 +399,7 @@ impl EpochModel {
     }
 
     fn complete_copy(&self, state: &mut State, id: ProcessId, copy: OpenCopy) {
+        self.seal_after_start(state, id);
         let process = state.get_process_mut(id);
         if process.flags & HAS_VOTED != 0 && process.phase != ACTIVE {
             process.flags |= HAS_CLOSED;
@@ -562,7 +582,7 @@ impl EpochModel {
             return;
         }
         let mut cast_vote = |mut next: State| {
-            if next.get_process(id).flags != 0 || !self.count_message(&mut next, id, version) {
+            if next.get_process(id).flags & !IS_PLAN_DURABLE != 0 || !self.count_message(&mut next, id, version) {
                 return;
             }
             next.get_process_mut(id).flags |= HAS_VOTED;
@@ -595,7 +615,10 @@ impl EpochModel {
 
     fn visit_close(&self, state: &State, id: ProcessId, visit: Visit) {
         let (mut next, flags) = (*state, state.get_process(id).flags);
-        let is_open = !state.is_refused && state.executors[id.0].counted[1] == 0 && flags & HAS_LANDING == 0;
+        let is_open = !state.is_refused
+            && state.executors[id.0].counted[1] == 0
+            && flags & HAS_LANDING == 0
+            && !self.withholds_close(flags);
         if is_open && self.count_message(&mut next, id, 1) {
             next.get_process_mut(id).flags |= HAS_CLOSED;
             next.executors[id.0].has_closed_after_vote = flags & HAS_VOTED != 0;
@@ -612,6 +635,9 @@ impl EpochModel {
         next.learn_view(id, details.incarnations, details.epoch);
         let process = next.get_process(id);
         let has_equal_view = (process.epoch, process.known_incarnations) == (details.epoch, details.incarnations);
+        if process.flags & IS_SEALED != 0 && !self.has_mutation("sealed_member_accepts") {
+            return None;
+        }
         if next.has_exited(id) || !has_equal_view && !self.has_mutation("older_view_is_accepted") {
             return None;
         }
@@ -754,7 +780,8 @@ impl EpochModel {
         let process = state.get_process(id);
         // Without a record, the wait counts from this step.
         let is_waiting = self.has_mutation("no_start_record");
-        let disk = Process { phase: STARTING, incarnation: 0, is_waiting, is_copying: false, ..process };
+        let flags = process.flags & !HANDOVER_FLAGS;
+        let disk = Process { phase: STARTING, incarnation: 0, flags, is_waiting, is_copying: false, ..process };
         let empty_disk = Process { phase: STARTING, flags: IS_EMPTY, is_waiting, ..Process::default() };
         let mut replace_process = |action: Action, index: usize, process: Process, is_disk_fault: bool| {
             let mut next = *state;
@@ -816,6 +843,9 @@ impl Model for EpochModel {
             if process.phase == STARTING && can_append && !process.is_copying {
                 self.visit_start_records(state, id, visit);
             }
+            if process.phase == ACTIVE {
+                self.visit_handover(state, id, visit);
+            }
             if process.phase == ACTIVE && self.checks_details {
                 self.visit_details(state, id, visit);
                 if self.checks_export && !state.has_export {
@@ -827,9 +857,13 @@ impl Model for EpochModel {
                 }
                 match self.checks_refusal {
                     true => self.visit_close(state, id, visit),
+                    false if self.has_handover => {}
                     false => self.visit_votes(state, id, 1, visit),
                 }
             }
+        }
+        if can_append {
+            self.visit_plan_record(state, visit);
         }
         if self.checks_refusal && !self.checks_details {
             self.visit_refusal_proofs(state, visit);
@@ -859,6 +893,9 @@ impl Model for EpochModel {
     }
 
     fn find_violation(&self, state: &State) -> Option<&'static str> {
+        if let Some(violation) = self.find_handover_violation(state) {
+            return Some(violation);
+        }
         match (state.landing_count, state.is_refused) {
             (1, _) if self.empty_disk_count > 0 => Some("the cluster lands an intent again (expected)"),
             (2.., _) => Some("the id lands twice"),
@@ -891,5 +928,6 @@ fn main() {
         empty_disk_count: read_argument("empty_disks", 0),
         first_member_count: read_argument("first_members", 0),
         has_set_records: read_argument("set_records", true),
+        has_handover: read_argument("handover", false),
     });
 }
