@@ -39,6 +39,30 @@ instead: it had no effect, and calls that wait for a dead group would fill an SD
 Groups send each other nothing, so one world with 500 executors would only be slow. The simulator runs each group alone, and again with all the others' landings and records
 in its blocks, and requires equal traces. That is stronger than the absence of a violation: any effect of one group on another fails it.
 
+## Costs on one machine
+
+`quorate bench --group-count N --no-pinning --shard-count 1` ran for 6 s on 32 vCPUs, three times each. CPU time is the mean of all executors. No run had a miss or a violation.
+
+| Groups | Rate per group | CPU per intent, us | Packets per intent | Feed bytes per intent | Memory, MiB | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8,000/s | 156, 157, 157 | 10.4 to 10.7 | 560 | 412 to 416 | 79 |
+| 2 | 8,000/s | 146, 150, 149 | 9.3 to 9.9 | 560 | 415 | 81 to 119 |
+| 4 | 8,000/s | 102, 114, 117 | 5.4 to 6.6 | 561 | 416 | 87 to 98 |
+| 1 | 50/s | 2,832, 2,582, 2,500 | 139 | 1,559 | 413 | 78 |
+| 20 | 50/s | 3,279, 3,215, 3,284 | 143 to 174 | 1,499 | 413 to 419 | 95 to 113 |
+| 1, HTTP/2 | 4,000/s | 273, 275, 270 | 16.6 to 16.9 | 661 | 413 to 424 | 79 |
+| 2, HTTP/2, half forwarded | 4,000/s | 245, 252, 243 | 14.8 to 15.7 | 659 | 415 to 418 | 100 to 131 |
+
+The target was equal costs within 10%, and at most 20% more with 20 groups. Feed bytes and memory meet it. **CPU time does not:** it is 27% lower with four groups, and
+27% higher per intent with 20, where an executor uses 0.166 cores instead of 0.124. The testbed was saturated in every run with several groups. That probably explains the fall, since a late
+thread handles a larger batch, and 100 processes on 32 vCPUs may explain the rise; neither was traced. For the same reason the last rows do not show what forwarding costs in CPU time.
+
+In three runs of `groups.toml` at 20,000/s, `g0` missed nothing while `g1` lost a disk and then all power. `g1` missed 51,000 intents, at most 3 of them with a quorum.
+
+## Separate machines
+
+**Question.** One machine cannot run two groups near their capacity. What does one group of five 8-core executors land, and do four groups land four times that, at an equal CPU time per intent?
+
 ## Wrong guesses
 
 - A merged outcome stream seemed a harmless default. The SDKs already read one executor of each group, and so got every row once per group, until they named the group.
@@ -49,5 +73,5 @@ in its blocks, and requires equal traces. That is stronger than the absence of a
 
 ## Not built
 
-The handover (adding, removing and resizing groups). The map has an ownership number per partition, and the feed's subscription a set of partitions, so it needs no new format for them.
+The [handover](handover.md), which adds, removes and resizes groups. The map has an ownership number per partition, and the feed's subscription a set of partitions, so it needs no new format for them.
 `apply` and the executors reject a document that changes the map.

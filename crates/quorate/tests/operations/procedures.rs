@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use quorate_client::{Client, ClientError, ClientOptions, ExecutorClient, Intent, IntentStatus};
+use quorate_client::{Client, ClientError, ClientOptions, ExecutorClient, FinalAnswer, Intent, IntentStatus};
 use quorate_types::IntentKey;
 
 use crate::bot::{Bot, Call, INITIAL_CALL_COUNT, assert_zero_misses, create_intent, read_arrivals};
@@ -295,7 +295,15 @@ async fn emergency_stop_holds_across_a_restart_and_a_missed_executor() {
     let client = Client::connect(deployment.load_client_options("bot")).await.unwrap();
     let mut intent = history[0].0.clone();
     intent.triggered_at_ms = stopped_at_ms.map(|time_ms| time_ms - u64::from(intent.window_ms));
-    assert_eq!(client.submit(&intent).await.unwrap().status, history[0].1.as_ref().unwrap().status);
+    let answers = [client.submit(&intent).await.unwrap(), history[0].1.clone().unwrap()];
+    let [actual, expected] = answers.map(|FinalAnswer { mut status, .. }| {
+        // Each executor has its own certificate.
+        if let IntentStatus::Submitted { voters, .. } = &mut status {
+            *voters = Default::default();
+        }
+        status
+    });
+    assert_eq!(actual, expected);
 
     deployment.run_quorate("resume");
     deployment.wait_until_healthy().await;
