@@ -60,6 +60,15 @@ The withheld CPUs explain more than any variant, and **this sweep shows no gain 
 the passes by itself, so their intervals can save time only below saturation. The intervals of syncs and packets bind there too: the log's writer fell from 4.4 us per offered intent in the five executors
 to 1.5 in the first runs, and was at 2.3 in these.
 
+On a Zen 5 with AVX-512 and a load average of 300, where the executors got about 12.5 CPUs in every run, three rounds at 100,000/s offered landed, in thousands per second:
+
+| No intervals | Only those of packets, syncs and receipts | All |
+| --- | --- | --- |
+| 0, 36, 35 | 13, 67, 63 | 10, 65, 57 |
+
+The bots were 90 to 430 ms late, and each round ran in that order, so this is weak evidence too. It agrees that the gain comes from the packets and the syncs. The intervals of the passes and the longer builds
+have no measured gain; they stay only because the one quiet run with longer ones was the best. A quiet comparison should decide, together with their cost in the latency of `bursts.toml`.
+
 ## The network's lock
 
 In us-east-1 the same timers gave, per landed intent, 16 us of wall time in the shards, 27 for each build and 5.5 in the network's job, which was 55 to 65% busy. Without AVX-512 the job is 13% of the workers' time, so it becomes

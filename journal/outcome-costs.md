@@ -79,3 +79,6 @@ the stored bytes would not be enough. The import no longer stops at the start of
 | --- | --- | --- |
 | Before | 3.24 and 3.29 | 2.60 and 2.72 |
 | Both ends convert a page beside the connection's thread | 2.49 | 1.93 |
+
+The command then got a thread for its output and a pipe of 1 MiB, and the executor encodes each row at once. With these, 3 million preloaded rows went through `wc` in 0.86 to 0.93 s per million, in three runs of each
+format on a loaded Zen 5. Those rows have no time, token or fee, so the figure does not compare with the table.
