@@ -5,7 +5,7 @@ use quorate_wire::LandedSum;
 
 use crate::allocator::Allocator;
 use crate::comparison::Comparison;
-use crate::range_set::{RangeMultiset, RangeSet, Units, count_units};
+use crate::range_set::{RangeMultiset, RangeSet, Units, count_units, subtract_ranges};
 use crate::start_check::AccountCheck;
 
 #[derive(Default)]
@@ -48,6 +48,17 @@ impl Account {
         }
     }
 
+    /// Does the same for a peer's `units` within `window`, most of which are spent already. Returns the others.
+    pub fn adopt_units(&mut self, units: &RangeSet, window: Units, expiry_slot: Slot) -> RangeSet {
+        let new_units = RangeSet::from_sorted(subtract_ranges(units.iter(), self.spent.iter_within(window.clone())));
+        self.comparison.exempt_units(units, window);
+        self.spent.extend(new_units.iter());
+        if !units.is_empty() {
+            self.spent_slot = self.spent_slot.max(expiry_slot);
+        }
+        new_units
+    }
+
     pub fn drop_units(&mut self, units: &RangeSet) {
         self.spent.remove_all(units.iter());
     }
@@ -58,7 +69,8 @@ impl Account {
 
     pub fn count_used_units(&self) -> u64 {
         let reserved = self.reserved.as_set();
-        let common = reserved.iter().flat_map(|range| self.spent.iter_within(range));
+        let overlapping = reserved.iter().filter(|range| self.spent.intersects_range(range));
+        let common = overlapping.flat_map(|range| self.spent.iter_within(range));
         self.spent.get_unit_count() + (reserved.get_unit_count() - common.map(|range| count_units(&range)).sum::<u64>())
     }
 
@@ -77,6 +89,11 @@ impl Account {
     /// Returns a lower bound of the units below `maximum` that are neither spent nor reserved.
     pub fn count_free_units(&self, maximum: u64) -> u64 {
         maximum.saturating_sub(self.count_spent_units()).saturating_sub(self.reserved.as_set().get_unit_count())
+    }
+
+    /// Keeps this executor's claims off a peer's `spent` units within `window`.
+    pub fn avoid_spent_units(&mut self, spent: impl Iterator<Item = Units>, window: Units) {
+        subtract_ranges(spent, self.spent.iter_within(window)).for_each(|range| self.allocator.avoid_range(range));
     }
 
     pub fn refresh_holes(&mut self) {

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::range_set::{RangeSet, Units, count_units};
+use crate::range_set::{RangeSet, Units, count_units, subtract_ranges};
 
 /// A claim reuses at most this many released ranges.
 const MAX_HOLE_COUNT: usize = 3;
@@ -73,12 +73,12 @@ impl Allocator {
         self.avoided.insert(range);
     }
 
-    /// Makes the released units available again. `used` are this executor's, and `spent_by_peers` the reported ones.
+    /// Makes the released units available again. `used` are this executor's spent and reserved ones, and `spent_by_peers` the reported ones.
     pub fn refresh_holes<'a>(&mut self, used: [&RangeSet; 2], spent_by_peers: impl Iterator<Item = &'a RangeSet>) {
         self.avoided = std::mem::take(&mut self.recent);
-        spent_by_peers.for_each(|spent| self.avoided.extend(spent.iter()));
-        self.holes = self.issued.clone();
-        used.into_iter().chain([&self.avoided]).for_each(|set| self.holes.remove_all(set.iter()));
+        spent_by_peers.for_each(|spent| self.avoided.extend(subtract_ranges(spent.iter(), used[0].iter())));
+        let unused = subtract_ranges(subtract_ranges(self.issued.iter(), used[0].iter()), used[1].iter());
+        self.holes = RangeSet::from_sorted(subtract_ranges(unused, self.avoided.iter()));
     }
 
     pub fn start_burst_interval(&mut self) {

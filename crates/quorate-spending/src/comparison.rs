@@ -6,7 +6,7 @@
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::AccountPage;
 
-use crate::range_set::{ALL_UNITS, RangeSet, Units};
+use crate::range_set::{ALL_UNITS, RangeSet, Units, subtract_ranges};
 
 /// The candidates stay for this many refreshes after their expiry is verified, so that the peers can report it too.
 const REPORT_REFRESH_COUNT: u8 = 2;
@@ -27,6 +27,12 @@ pub struct Comparison {
 impl Comparison {
     pub fn exempt_range(&mut self, range: Units) {
         self.candidates.remove(range);
+    }
+
+    /// `units` lie within `window`.
+    pub fn exempt_units(&mut self, units: &RangeSet, window: Units) {
+        let kept = Vec::from_iter(subtract_ranges(self.candidates.iter_within(window.clone()), units.iter()));
+        self.candidates.replace_window(window, kept);
     }
 
     pub fn refresh_candidates(&mut self, spent: &RangeSet, spent_slot: Slot, verified_slot: Slot) {
@@ -52,9 +58,9 @@ impl Comparison {
         if peer_slot < self.candidate_slot {
             return RangeSet::default();
         }
-        let mut absent = RangeSet::from_iter(self.candidates.iter_within(page.window.clone()));
-        absent.remove_all(page.spent.ranges.iter_ranges().chain(page.reserved.iter_ranges()));
-        self.absent[peer].replace_window(page.window.clone(), absent.iter());
+        let unspent =
+            subtract_ranges(self.candidates.iter_within(page.window.clone()), page.spent.ranges.iter_ranges());
+        self.absent[peer].replace_window(page.window.clone(), subtract_ranges(unspent, page.reserved.iter_ranges()));
         let common = RangeSet::find_common(&self.absent, quorum_size, page.window.clone());
         let dropped = RangeSet::find_common([&common, &self.candidates], 2, page.window.clone());
         self.candidates.remove_all(dropped.iter());

@@ -14,6 +14,28 @@ pub fn count_units(range: &Units) -> u64 {
     range.end - range.start
 }
 
+/// Returns the units of `left` that `right` lacks, in one pass over both. Each is sorted and disjoint.
+pub fn subtract_ranges(
+    left: impl IntoIterator<Item = Units>,
+    right: impl IntoIterator<Item = Units>,
+) -> impl Iterator<Item = Units> {
+    let (mut left, mut right, mut rest) = (left.into_iter(), right.into_iter().peekable(), 0..0);
+    std::iter::from_fn(move || {
+        loop {
+            if rest.is_empty() {
+                rest = left.next()?;
+            }
+            while right.next_if(|range| range.end <= rest.start).is_some() {}
+            let removed = right.peek().cloned().unwrap_or(rest.end..rest.end);
+            let kept = rest.start..removed.start.min(rest.end);
+            rest.start = removed.end;
+            if !kept.is_empty() {
+                return Some(kept);
+            }
+        }
+    })
+}
+
 /// Adjacent ranges merge, so the consecutive claims of one issuer take one entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RangeSet {
@@ -23,6 +45,18 @@ pub struct RangeSet {
 }
 
 impl RangeSet {
+    /// `ranges` are sorted and disjoint. It is several times faster than `from_iter`.
+    pub fn from_sorted(ranges: impl Iterator<Item = Units>) -> Self {
+        let merge = |left: Units, right: Units| match left.end == right.start {
+            true => Ok(left.start..right.end),
+            false => Err((left, right)),
+        };
+        let mut unit_count = 0;
+        let ranges = ranges.filter(|range| !range.is_empty()).coalesce(merge);
+        let ends = ranges.inspect(|range| unit_count += count_units(range)).map(|range| (range.start, range.end));
+        Self { ends: ends.collect(), unit_count }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unit_count == 0
     }
@@ -94,24 +128,23 @@ impl RangeSet {
         ranges.into_iter().for_each(|range| self.remove(range));
     }
 
-    /// Replaces the units in `window` by `ranges`.
+    /// Replaces the units in `window` by `ranges`, which are sorted and disjoint. It changes only the entries that differ.
     pub fn replace_window(&mut self, window: Units, ranges: impl IntoIterator<Item = Units>) {
-        self.remove(window);
-        self.extend(ranges);
+        let (old, new) = (self.iter_within(window).collect_vec(), Vec::from_iter(ranges));
+        self.remove_all(subtract_ranges(old.iter().cloned(), new.iter().cloned()));
+        self.extend(subtract_ranges(new, old));
     }
 
     /// Returns the units in `window` that at least `min_count` of `sets` contain.
     pub fn find_common<'a>(sets: impl IntoIterator<Item = &'a Self>, min_count: usize, window: Units) -> Self {
         let to_steps = |range: Units| [(range.start, true), (range.end, false)];
         let steps = sets.into_iter().map(|set| set.iter_within(window.clone()).flat_map(to_steps)).kmerge();
-        let (mut common, mut count, mut previous_unit) = (Self::default(), 0, 0);
-        for (unit, is_start) in steps {
-            if count >= min_count {
-                common.insert(previous_unit..unit);
-            }
+        let (mut count, mut previous_unit) = (0, 0);
+        Self::from_sorted(steps.filter_map(|(unit, is_start)| {
+            let common = (count >= min_count).then_some(previous_unit..unit);
             (count, previous_unit) = (if is_start { count + 1 } else { count - 1 }, unit);
-        }
-        common
+            common
+        }))
     }
 }
 
@@ -200,6 +233,19 @@ mod tests {
                 prop_assert_eq!(to_bits(set.iter_within(window.clone())), bits & window_bits);
                 prop_assert_eq!(set.intersects_range(&window), bits & window_bits != 0);
             }
+        }
+
+        #[test]
+        fn linear_operations_equal_those_of_bitmaps(
+            lists in [vec(generate_range(), 0..8), vec(generate_range(), 0..8)], window in generate_range()
+        ) {
+            let [mut left, right] = lists.map(RangeSet::from_iter);
+            let [left_bits, right_bits, window_bits] = [&left, &right, &window.clone().into()].map(|set| to_bits(set.iter()));
+            let difference = RangeSet::from_sorted(subtract_ranges(left.iter(), right.iter()));
+            prop_assert_eq!(to_bits(difference.iter()), left_bits & !right_bits);
+            prop_assert_eq!(&difference, &difference.iter().collect());
+            left.replace_window(window.clone(), right.iter_within(window));
+            prop_assert_eq!(to_bits(left.iter()), left_bits & !window_bits | right_bits & window_bits);
         }
 
         #[test]

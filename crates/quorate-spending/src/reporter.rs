@@ -168,13 +168,11 @@ impl Accounts {
         let (id, quorum_size) = (page.spent.account, self.quorum_size);
         let is_checked = self.is_checked(id);
         let Some(account) = self.open_account(id) else { return Vec::new() };
-        let used = page.spent.ranges.iter_ranges().chain(page.reserved.iter_ranges());
-        used.for_each(|range| account.allocator.avoid_range(range));
+        account.avoid_spent_units(page.spent.ranges.iter_ranges(), page.window.clone());
+        page.reserved.iter_ranges().for_each(|range| account.allocator.avoid_range(range));
         let common = account.comparison.record_spent_units(peer, page, quorum_size);
         let adopted = if is_checked && page.is_checked { common } else { page.spent.ranges.iter_ranges().collect() };
-        let mut new_units = adopted.clone();
-        new_units.remove_all(account.get_spent().iter_within(page.window.clone()));
-        account.spend_units(adopted.iter(), page.spent.expiry_slot);
+        let mut new_units = account.adopt_units(&adopted, page.window.clone(), page.spent.expiry_slot);
         let has_ended_check = page.is_checked && account.check.held_for.contains(peer);
         if has_ended_check {
             account.check.held_for.remove(peer);

@@ -50,6 +50,10 @@ impl Submission {
         self.send_count > 0
     }
 
+    pub fn knows_transmission(&self) -> bool {
+        self.known_transmission.is_some()
+    }
+
     /// Makes the first transmission due at once. The turns follow from the votes, but a grant may reach their holders
     /// later.
     pub fn skip_turns(&mut self, now_us: u64) {
