@@ -58,6 +58,13 @@ so the executors stopped deferring. Waiting 80 ms for a silent ingress under a b
 Counting without claims would cost nothing: an executor that votes for at most three fifths of the rest cannot exceed a cap. We found no safe way to combine that with claims near the end of the
 cap, when executors lag or lose disks, short of a second protocol.
 
+## Holes
+
+With `surge.toml`'s mix, the functions of the caps took about 2.3 of a worker's 22 us per landing on a busy machine, and tree searches 0.85 of those. Each superseded claim of a redundant bot leaves a hole
+in the spent sets for two seconds, and a report searched a tree a dozen times for each. Reports and refreshes now compare sorted ranges in one pass. The gain was not measured alone.
+
+A tester (a model) had seen refusals wait 10 s after a power loss near a spent cap. The longest wait was 4.7 s in 18 simulated runs with one or two such losses, and under 3.5 s after six on `dev`.
+
 ## What remains
 
 - A claim follows the ingress's signature, so its queue is in series with the link. In the simulator's bursts Tokyo's p99 is 179 ms instead of 138. A claim needs only the

@@ -25,6 +25,8 @@ pub(super) enum BuildRole {
     Needed,
     /// The ingress's build under a cap. Every vote waits for its claim.
     Claiming,
+    /// A needed build for tokens that have few intents, behind another token's backlog.
+    Light,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,7 +44,7 @@ type Heap = BinaryHeap<Reverse<QueuedBuild>>;
 #[derive(Default)]
 pub(super) struct BuildQueue {
     /// By role and priority.
-    heaps: [[Heap; Priority::COUNT]; 3],
+    heaps: [[Heap; Priority::COUNT]; 4],
     /// The sum of the member counts of each priority.
     pub lengths: [usize; Priority::COUNT],
     deferring_since_us: u64,
@@ -78,7 +80,9 @@ impl BuildQueue {
     pub fn update_deferral(&mut self, now_us: u64, quorum_excess_us: u64) {
         let is_old = |queued_us| now_us >= queued_us + MIN_BACKLOG_DELAY_US;
         let has_backlog = self.get_length() >= MIN_BACKLOG_LENGTH
-            && self.find_queued_us(&[BuildRole::Claiming, BuildRole::Needed, BuildRole::Backup]).is_some_and(is_old);
+            && self
+                .find_queued_us(&[BuildRole::Light, BuildRole::Claiming, BuildRole::Needed, BuildRole::Backup])
+                .is_some_and(is_old);
         if has_backlog || self.is_deferring(now_us) && quorum_excess_us >= MIN_BACKLOG_DELAY_US {
             self.extend_deferral(now_us + DEFERRAL_HOLD_US);
         }
@@ -115,7 +119,7 @@ impl BuildQueue {
 
     /// Returns how long the next needed build has waited.
     pub fn get_delay_us(&self, now_us: u64) -> u64 {
-        self.find_queued_us(&[BuildRole::Claiming, BuildRole::Needed])
+        self.find_queued_us(&[BuildRole::Light, BuildRole::Claiming, BuildRole::Needed])
             .map_or(0, |queued_us| now_us.saturating_sub(queued_us))
     }
 }

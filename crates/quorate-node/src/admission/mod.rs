@@ -42,14 +42,8 @@ fn get_rank(key: IntentKey) -> u8 {
 pub(super) struct UnfinishedCounts {
     pub token_count: u64,
     pub total_count: u64,
-    pub active_token_count: u64,
-}
-
-impl UnfinishedCounts {
-    /// Returns whether the token has less than half of an equal share.
-    fn is_light_token(&self) -> bool {
-        2 * self.token_count * self.active_token_count < self.total_count
-    }
+    /// The token has less than half of an equal share.
+    pub is_light_token: bool,
 }
 
 #[derive(Default)]
@@ -121,8 +115,10 @@ impl Admission {
         if now_us >= self.overloaded_until_us {
             return true;
         }
-        if counts.is_light_token() {
-            return queue_us < slack_us.max(CONGESTION_DELAY_US);
+        if counts.is_light_token {
+            // Its builds overtake the queue at a CPU, but its copies wait in that of the ledger's link.
+            let overtakes_queue = !path.has_ledger_congestion && slack_us > CONGESTION_DELAY_US;
+            return overtakes_queue || queue_us < slack_us.max(CONGESTION_DELAY_US);
         }
         let key_limit_us = low_us + (high_us - low_us) * u64::from(get_rank(key)) / 256;
         let limit_us = if now_us < self.standing_until_us { key_limit_us } else { budget_us };

@@ -74,7 +74,7 @@ impl PriorityAdmission {
     /// Returns whether an overload of `priority` or above rejects requests of a token with `counts`.
     pub fn is_rejecting(&self, now_us: u64, priority: Priority, counts: UnfinishedCounts) -> bool {
         self.admissions[priority.to_index()..].iter().any(|admission| admission.has_standing_queue(now_us))
-            && !counts.is_light_token()
+            && !counts.is_light_token
     }
 
     /// See [`Admission::admits_request`]. Behind the standing queue of a higher priority a request would never be built.

@@ -48,7 +48,7 @@ impl Model {
 
     fn admits_priority(&mut self, key: IntentKey, priority: Priority, window_us: u64) -> bool {
         let count = (self.count_queued_requests() + self.returning.len()) as u64;
-        let counts = UnfinishedCounts { token_count: count, total_count: count, active_token_count: 1 };
+        let counts = UnfinishedCounts { token_count: count, total_count: count, is_light_token: false };
         self.admission.admits_request(self.time_ms * 1000, (key, priority), window_us, counts)
     }
 
@@ -224,7 +224,7 @@ fn minority_and_light_tokens_are_not_rejected() {
         now_us,
         (key, Priority::Normal),
         WINDOW_US,
-        UnfinishedCounts { token_count: 5, total_count: 5_000, active_token_count: 2 }
+        UnfinishedCounts { token_count: 5, total_count: 5_000, is_light_token: true }
     ));
     model.admission.start_pass(now_us, None, 0, [0; 3]);
     assert!(model.admits_request(key, WINDOW_US));
@@ -234,8 +234,8 @@ fn minority_and_light_tokens_are_not_rejected() {
 fn light_token_keeps_its_whole_slack_during_an_overload() {
     let mut model = Model::new(0);
     model.offer_load(100, 3_000);
-    let mut count_admitted_keys = |token_count, active_token_count, window_us| {
-        let counts = UnfinishedCounts { token_count, total_count: 2_000, active_token_count };
+    let mut count_admitted_keys = |token_count, is_light_token, window_us| {
+        let counts = UnfinishedCounts { token_count, total_count: 2_000, is_light_token };
         let now_us = model.time_ms * 1000;
         (0..=255)
             .filter(|&byte| {
@@ -243,10 +243,10 @@ fn light_token_keeps_its_whole_slack_during_an_overload() {
             })
             .count()
     };
-    assert_eq!(count_admitted_keys(100, 2, 200_000), 256);
-    // One of twenty equal tokens is not light, and a request that cannot land is rejected whoever sends it.
-    assert_eq!(count_admitted_keys(100, 20, 200_000), 0);
-    assert_eq!(count_admitted_keys(100, 2, 50_000), 0);
+    assert_eq!(count_admitted_keys(100, true, 200_000), 256);
+    assert_eq!(count_admitted_keys(100, false, 200_000), 0);
+    // A request that cannot land is rejected whoever sends it.
+    assert_eq!(count_admitted_keys(100, true, 50_000), 0);
 }
 
 #[test]

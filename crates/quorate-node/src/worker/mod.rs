@@ -339,7 +339,7 @@ impl<D: Driver> ShardWorker<D> {
         UnfinishedCounts {
             token_count: self.shard.get_token_unfinished_count(token) as u64,
             total_count: self.count_live_intents(),
-            active_token_count: self.shard.count_active_tokens() as u64,
+            is_light_token: self.shard.is_light_token(token),
         }
     }
 

@@ -64,10 +64,15 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     /// timeout that is `Pending`, once a log has the intent. `on_start` gets the request of each new intent.
     pub fn handle_client_requests(&mut self, calls: &mut Vec<ClientRequest<W>>, mut on_start: impl FnMut(&Request)) {
         let time_ms = self.get_cluster_time_us() / 1000;
+        // The builds of light tokens overtake a backlog, so they have batches of their own.
+        let has_backlog = self.has_backlog();
+        let tokens = calls.iter().filter(|_| has_backlog).map(|call| call.request.token);
+        let light_tokens: SmallVec<[_; 4]> = tokens.filter(|&token| self.is_light_token(token)).collect();
         let get_class = |ClientRequest { request, .. }: &ClientRequest<W>| {
             let (flags, is_live) = (request.flags, time_ms < request.deadline_ms);
             let pinned_slot = (is_live || flags.is_slot_bound).then_some(request.pinned_slot);
-            (Reverse(is_live.then_some(flags.priority)), pinned_slot, flags.is_slot_bound, flags.is_dry_run)
+            let urgency = is_live.then(|| (flags.priority, light_tokens.contains(&request.token)));
+            (Reverse(urgency), pinned_slot, flags.is_slot_bound, flags.is_dry_run)
         };
         calls.sort_by_key(|call| (get_class(call), call.request.deadline_ms));
         let mut calls = calls.drain(..);

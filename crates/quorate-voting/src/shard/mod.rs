@@ -558,9 +558,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.shared.unfinished.get_token_count(token)
     }
 
-    /// Returns how many tokens have an unfinished intent.
-    pub fn count_active_tokens(&self) -> usize {
-        self.shared.unfinished.count_active_tokens()
+    /// Returns whether `token` has less than half of an equal share of the open intents.
+    pub fn is_light_token(&self, token: Option<TokenId>) -> bool {
+        self.shared.unfinished.is_light_token(token)
     }
 
     /// Returns the time at which [`Shard::advance_state`] has work without new input.

@@ -14,6 +14,8 @@ use crate::timer::Timer;
 const MAX_BUILD_SLACK_US: u64 = 500_000;
 /// The time beyond the longest one-way delay by which a backup build is due later than a needed one.
 const BACKUP_MARGIN_US: u64 = 20_000;
+/// The build of a light token precedes the others of its priority, unless those are due this much earlier.
+const LIGHT_LEAD_US: u64 = 500_000;
 /// A deferred build reads the failure detector at this interval. It is also what syncs and the ledger may add to the
 /// delay of a landing's report.
 const REVIEW_INTERVAL_US: u64 = 25_000;
@@ -32,7 +34,10 @@ impl BuildPlan {
         if self.queued_role >= Some(BuildRole::Needed) || !candidates.needs_build() {
             return;
         }
-        let role = choose_build_role(context, candidates);
+        let role = match choose_build_role(context, candidates) {
+            BuildRole::Needed | BuildRole::Claiming if has_light_tokens(context, candidates) => BuildRole::Light,
+            role => role,
+        };
         if Some(role) <= self.queued_role
             || context.now_us > compute_last_build_us(context, candidates, has_votes)
             || role == BuildRole::Backup && self.defer_build(context, candidates, has_votes)
@@ -45,6 +50,8 @@ impl BuildPlan {
             due_us += context.shared.cluster.max_round_trip_us / 2 + BACKUP_MARGIN_US;
         } else if role == BuildRole::Claiming {
             due_us = due_us.saturating_sub(context.shared.cluster.max_round_trip_us / 2);
+        } else if role == BuildRole::Light {
+            due_us = due_us.saturating_sub(LIGHT_LEAD_US);
         }
         let (member_count, deadline_us) = (context.header.count_members(), context.get_deadline_us());
         let build = QueuedBuild { due_us, queued_us: context.now_us, index: context.index, member_count, deadline_us };
@@ -110,6 +117,14 @@ fn choose_build_role(context: &Context, candidates: &Candidates) -> BuildRole {
         }
         _ => BuildRole::Needed,
     }
+}
+
+/// Returns whether the queue has a backlog, and none of the intent's members has a token that causes it.
+fn has_light_tokens(context: &Context, candidates: &Candidates) -> bool {
+    let members = context.header.batch.iter().flat_map(|batch| &batch.open).map(|member| &member.candidate);
+    let mut requests = candidates.as_slice().iter().chain(members).map(|candidate| &candidate.request);
+    context.shared.build_queue.get_backlog_us(context.now_us) > 0
+        && requests.all(|request| context.shared.unfinished.is_light_token(request.token))
 }
 
 /// An ingress that chooses the builders avoids the delayed ones, so no other executor need repeat their builds.

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use quorate_types::{BuildError, Request};
+use quorate_simulator::{Costs, SECOND, Settings, Trigger};
+use quorate_types::{BuildError, Request, TokenId};
 use quorate_voting::{BuildId, MAX_BUILD_BATCH_COUNT, Shard};
 use quorate_wire::LogRecord;
 
-use crate::fixture::{D, E, create_settings};
+use crate::fixture::{D, E, create_settings, create_trigger, start_world};
 use crate::load::run_timeline;
 use crate::lost_skip::{StubNode, build_transaction, create_request};
 
@@ -35,6 +36,8 @@ fn executors_with_a_backlog_do_not_replace_each_other_in_an_overload() {
     let figures = report.sum_figures();
     let landed_count = figures.intent_count - figures.get_missed_count();
     assert!(landed_count > figures.intent_count * 62 / 100, "{report}");
+    let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
+    assert!(report.signers_per_intent / admitted_share < 3.8, "too many signers:\n{report}");
 }
 
 #[test]
@@ -99,4 +102,22 @@ fn backlog_divides_the_builds_between_the_two_regions_with_two_executors() {
     );
     // Each executor in us-east is in the nearest quorum of 85% of the intents. The four can share them at 70% each.
     assert!(report.max_signer_share < 0.78 && report.sum_figures().get_missed_count() == 0, "{report}");
+}
+
+/// The flood's first 60 ms are admitted, and are a second of builds.
+#[test]
+fn start_of_a_flood_costs_another_token_no_intent() {
+    let costs = Costs { build_ns: 200_000, pass_ns: 200_000, ..Costs::BUILDS_ONLY };
+    let mut world = start_world(Settings { costs, ..create_settings() });
+    let mut light_calls = Vec::new();
+    for intent_number in 0..10_000 {
+        let token = Some(TokenId::from_name(if intent_number % 250 == 249 { "light" } else { "flood" }));
+        let call = world.fire_trigger(&Trigger { intent_number, token, ..create_trigger(intent_number as usize % 3) });
+        light_calls.extend((intent_number % 250 == 249).then_some(call));
+        world.run_for(10);
+    }
+    world.run_for(SECOND);
+    let is_missed = |&index: &usize| world.get_history().iter_landings(light_calls[index].key).next().is_none();
+    assert_eq!(Vec::from_iter((0..light_calls.len()).filter(is_missed)), [0; 0]);
+    assert!(world.get_history().ledger.landings.len() < 5_000, "the flood is no overload");
 }

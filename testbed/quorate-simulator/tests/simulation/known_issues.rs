@@ -87,12 +87,3 @@ fn known_issue_first_triggers_after_a_pause_of_all_executors_miss() {
     let report = run_timeline("global", 5, &format!("[[phase]]\nrate = 4000\n[[fault]]\n{fault}"));
     assert_eq!(Figures::sum(&report.seconds[4]).get_missed_count(), 0, "missed after the pause:\n{report}");
 }
-
-#[test]
-#[should_panic(expected = "too many signers")]
-fn known_issue_backups_do_not_stay_deferred_in_an_overload() {
-    let report = run_timeline("global", 3, "[[phase]]\nrate = 150000");
-    let figures = report.sum_figures();
-    let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
-    assert!(report.signers_per_intent / admitted_share < 3.8, "too many signers:\n{report}");
-}
