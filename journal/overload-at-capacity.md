@@ -49,7 +49,6 @@ The start of a flood is admitted, so a token with few intents waited behind it. 
 - **Ignoring a backlog altogether under load.** The simulator's overload test then lost 6% of what was admitted, because votes still excluded the spare executor that had to take over. A *delayed* peer
   therefore still counts for the choice of builders and against that exclusion.
 - **Backups that wait for twice the longest backlog, and have no last chance.** In the simulator that saved 8% of the signatures in one run, landed no more, and refused more of what was admitted. It was dropped.
-
-## Open
-
-At a scale of 0.15, the simulator's overload of 200,000/s can stay in a state in which a third of the admitted intents miss, and 75,000/s land instead of 100,000. At 0.25 it leaves that state.
+- **An overload needs a backlog in every quorum.** Once nobody repeated a delayed executor's builds, the others stayed idle, and that condition failed. At a scale of 0.15 the simulator then stayed in a state
+  in which a third of the admitted intents missed: 54,000 landed in its run, against 58,800 before all changes. Backlogs at two executors now suffice, and 61,900 land. Up to a seventh still miss in some seconds.
+  The figures on real processes precede this change.

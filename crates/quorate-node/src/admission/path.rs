@@ -26,6 +26,8 @@ pub struct QuorumPath {
     /// Every quorum has a member whose CPU has lately been congested. All executors then share the work, and no other
     /// ingress is better.
     pub has_cpu_congestion: bool,
+    /// Several CPUs are congested. The other executors may stay idle, because they do not repeat those builds.
+    pub has_load: bool,
     /// This executor's links to its nearest quorum are congested. Another ingress may then be better.
     pub has_link_congestion: bool,
     /// Every quorum has a member behind a link whose queue has lately outgrown a request's budget.
@@ -102,6 +104,7 @@ impl PathMonitor {
             reported_queue_us: path.reported_queue_us.max(local.backlog_us - local.disk_backlog_us) + ledger_backlog_us,
             has_ledger_congestion: now_us < self.ledger_congested_until_us,
             has_cpu_congestion: is_in_every_quorum(cpus),
+            has_load: cpus.len() > 1,
             has_link_overload: is_in_every_quorum(overloaded_links),
             has_link_congestion: cluster.find_quorum_delay_us(view.inactive | links)
                 != cluster.find_quorum_delay_us(view.inactive),
@@ -126,7 +129,7 @@ fn find_ledger_backlog_us((cluster, tracker): (&Cluster, &MembershipTracker), lo
 impl QuorumPath {
     /// Returns whether a backlog exists that a rejection would shorten.
     pub fn is_congested(&self) -> bool {
-        self.has_cpu_congestion || self.has_ledger_congestion
+        self.has_cpu_congestion || self.has_load || self.has_ledger_congestion
     }
 
     /// `delays_us` has the one-way delay to each executor, and `queues_us` how long a request waits on its way to that

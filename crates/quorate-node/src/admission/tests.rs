@@ -10,6 +10,7 @@ const PATH: QuorumPath = QuorumPath {
     reported_queue_us: 0,
     predicted_queue_us: 0,
     has_cpu_congestion: false,
+    has_load: false,
     has_link_congestion: false,
     has_link_overload: false,
     has_ledger_congestion: false,
