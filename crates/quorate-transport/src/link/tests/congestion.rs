@@ -262,6 +262,10 @@ fn a_repair_payload_is_never_sent_after_its_expiry() {
     let is_delivered = |marker| simulation.delivered[1].iter().any(|(_, payload)| payload[16] == marker);
     assert_eq!((is_delivered(0xee), is_delivered(0xef)), (false, true));
     assert_eq!(simulation.get_statistics(0).expired_payload_count, 1);
+
+    // `PeerSocket` subtracts the last reported count, so a peer's new key must not reset it.
+    simulation.replace_peer(0, &create_settings()[0]);
+    assert_eq!(simulation.get_statistics(0).expired_payload_count, 1);
 }
 
 #[test]

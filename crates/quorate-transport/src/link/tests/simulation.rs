@@ -99,6 +99,10 @@ impl Simulation {
         self.links[side] = create_link(settings, side, self.now_ms);
     }
 
+    pub fn replace_peer(&mut self, side: usize, settings: &LinkSettings) {
+        self.links[side].replace_peer(create_link(settings, side, self.now_ms));
+    }
+
     pub fn send_payload(&mut self, side: usize, payload: &[u8]) {
         self.links[side].send(self.get_time_us(side), payload, Delivery::LIVE);
     }
