@@ -20,6 +20,8 @@ from job_runner import CORE_COUNT, REPOSITORY, TARGET_DIRECTORY, Job, run_jobs
 
 # The cores that one cluster of real processes gets, here and in .config/nextest.toml.
 CLUSTER_CORE_COUNT = 4
+# A validator that gets too little CPU time stops confirming blocks, and the executors then reject requests.
+VALIDATOR_CORE_COUNT = 8
 CLUSTER_TESTS = "package(=quorate) & kind(test)"
 # It builds a second binary.
 UPGRADE_TESTS = "binary(=operations) & test(/^upgrades::/)"
@@ -57,6 +59,7 @@ class Suite:
     # The arguments that select one of up to `max_shard_count` parts.
     shard_arguments: str = ""
     max_shard_count: int = 1
+    core_count: int = CLUSTER_CORE_COUNT
     # It installs a package, so it runs outside a network namespace.
     needs_registry: bool = False
 
@@ -70,7 +73,7 @@ class Suite:
             Job(
                 self.name if count == 1 else f"{self.name}-{index}",
                 f"{command} {self.shard_arguments.format(index=index, count=count, cores=cores)}",
-                CLUSTER_CORE_COUNT,
+                self.core_count,
             )
             for index in range(1, count + 1)
         ]
@@ -78,8 +81,8 @@ class Suite:
 
 # The longest jobs start first.
 SUITES = [
-    Suite("solana", f"{SOLANA_PYTEST} -m 'not streams'", SOLANA_PREREQUISITES, PYTEST_SHARD, 4),
-    Suite("streams", f"{SOLANA_PYTEST} -m streams", SOLANA_PREREQUISITES, PYTEST_SHARD, 2),
+    Suite("solana", f"{SOLANA_PYTEST} -m 'not streams'", SOLANA_PREREQUISITES, PYTEST_SHARD, 4, VALIDATOR_CORE_COUNT),
+    Suite("streams", f"{SOLANA_PYTEST} -m streams", SOLANA_PREREQUISITES, PYTEST_SHARD, 2, VALIDATOR_CORE_COUNT),
     Suite("upgrade", f"env CARGO_BUILD_JOBS={min(8, CORE_COUNT)} {NEXTEST} -E '{UPGRADE_TESTS}'", [BUILD]),
     Suite("audit", ".venv/bin/python tests/audit/run_audit.py", [BUILD, PACKAGES]),
     Suite(
