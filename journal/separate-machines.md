@@ -19,10 +19,10 @@ Five executors, the simulated ledger and one load generator per region each have
 
 Latencies are p99 in ms for us-east / eu-central / ap-northeast, whose floors are 41 / 41 / 76.
 
-## The next runs
+## The runs for groups
 
-The questions are whether five 8-core executors reach 250,000/s, and four groups 500,000/s at the CPU time per intent of one group at 125,000/s.
-`scripts/run_on_machines.py` does a whole run. It was rehearsed only on one machine, with two groups, TLS, two relays and four generators on addresses of a network namespace.
+[Static groups](static-groups.md#separate-machines) has the results. The questions were whether five 8-core executors reach 250,000/s, and four groups 500,000/s at the CPU time per intent of one group at 125,000/s.
+`scripts/run_on_machines.py` does a whole run.
 
 A link of the test network carries 1.5 to 2 Gbit/s. By arithmetic, with 1.2 copies per intent:
 

@@ -63,6 +63,40 @@ In three runs of `groups.toml` at 20,000/s, `g0` missed nothing while `g1` lost 
 
 **Question.** One machine cannot run two groups near their capacity. What does one group of five 8-core executors land, and do four groups land four times that, at an equal CPU time per intent?
 
+`scripts/run_on_machines.py` ran `capacity.toml` for 10 s, without caps, on a release build of 26391ec4. Executors had 8 AMD EPYC vCPUs with AVX-512 and `--cpus=0-6`, and the machines were
+[those of the earlier runs](separate-machines.md#method-and-hardware), with an MTU of 60,000. Speeds vary between runs, and processors by up to a factor of 2 between machines. Clocks were not set and differed by up to
+25 ms, so the checker had a tolerance of 50 ms, which hides slightly late sends. These are all 14 runs. CPU time is that of each group's busiest executor, and steal is the most vCPUs that the host took from one executor.
+
+| Groups | Offered per second | Landed per second | Missed | p99 in ms: us / eu / ap | CPU per intent, us | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, on the machines of `g0` | 125,000 | all | 0 | 98 / 103 / 182 | 26.8 | 4.1 |
+| | 160,000 | 48,000 | 70% | | | 3.1 |
+| | 160,000, unpinned | 97,000 | 39% | | | 3.4 |
+| | 180,000 | 52,000 | 71% | | | 2.8 |
+| | 250,000 | 92,000 | 63% | | | 1.3 |
+| 1, on the machines of `g3` | 125,000 | all | 0 | 80 / 67 / 115 | 22.3 | 1.4 |
+| | 180,000 | 148,000 | 18% | | | 1.4 |
+| | 250,000 | 90,000 | 64% | | | 2.1 |
+| 4 | 400,000 | all | 0 | 91 / 83 / 169 | 26.5, 24.8, 24.8, 29.4 | 5.2 |
+| | 400,000 | all | 0 | 95 / 97 / 160 | 27.6, 25.2, 24.9, 27.1 | 3.9 |
+| | 400,000 | 392,000 | 2.2% | | 32.0, 31.9, 33.6, 27.4 | 3.9 |
+| | 500,000 | 500,000 | 1,541 | 190 / 121 / 207 | 25.9, 23.7, 23.2, 25.3 | 4.3 |
+| | 500,000 | 472,000 | 5.8% | | 27.6, 28.9, 32.6, 27.9 | 2.9 |
+| | 500,000, unpinned | 428,000 | 15% | | 38.7, 26.8, 40.4, 40.6 | 2.4 |
+
+No intent stayed pending or landed late. The third run at 400,000/s had four violations of the kind `late_send`, all from one executor within 1 ms, and the ledger declined them. The checker infers a send from its
+arrival, and there was no capture, so a [queue on the way](separate-machines.md#late-sends) may explain them. No other run had a violation.
+
+**Both targets are missed.** One group lands 125,000/s, not 250,000. Four groups land close to four times that, but no run at 500,000/s was without a miss. In the two pinned runs at that rate, `g0` took the CPU time per
+intent that its machines took alone, within 4%, and `g3` took 13% and 25% more.
+
+**The limit** was sampled, not traced.
+
+- At 500,000/s the workers of two executors were 35 to 47% busy, so their CPU was not the limit. The hosts withheld 16 to 30 of the executors' 160 vCPUs in the runs with four groups, and the tunnel took about one more on each machine.
+  The ledger received 1.2 Gbit/s, and its single-threaded tunnel was 87% busy. Dedicated cores and a real network would remove all three.
+- **One group collapses past its capacity:** offered 250,000/s, it lands less than at 125,000/s. On one machine an overload keeps its throughput. Here the workers were only 60 to 75% busy, and in each overload
+  85,000 to 331,000 intents had a certificate and were then refused as `ledger_timeout`. At 160,000/s the tunnel's interface and the UDP sockets dropped packets. Admission seems to take more than this network delivers in time; the next step is to find which delay it does not count.
+
 ## Wrong guesses
 
 - A merged outcome stream seemed a harmless default. The SDKs already read one executor of each group, and so got every row once per group, until they named the group.
