@@ -114,9 +114,15 @@ impl Outcome {
         (details.token, details.metadata, details.charge, details.vote) = Default::default();
     }
 
+    /// Requests with different lifetimes can have equal bytes on different pins.
+    fn has_other_pin(&self, other: &Self) -> bool {
+        self.pinned_slot.zip(other.pinned_slot).is_some_and(|(own_slot, other_slot)| own_slot != other_slot)
+    }
+
     /// Returns whether both outcomes name the same one of the requests with equal bytes.
     pub fn has_same_request(&self, other: &Self) -> bool {
         (self.details.token, &self.details.metadata) == (other.details.token, &other.details.metadata)
+            && !self.has_other_pin(other)
     }
 
     /// Fills the empty fields from another replica of this outcome, and returns whether any has changed. A replica that is
@@ -137,8 +143,9 @@ impl Outcome {
         let is_replaced = self.is_provisional && other.get_request_rank() > self.get_request_rank();
         if is_replaced && !(other.is_provisional && self.has_same_request(other)) {
             self.clear_request();
+            self.pinned_slot = other.pinned_slot.or(self.pinned_slot);
         }
-        let is_empty = self.details.token.is_none() && self.details.metadata.is_empty();
+        let is_empty = self.details.token.is_none() && self.details.metadata.is_empty() && !self.has_other_pin(other);
         let takes_request = self.is_provisional && (is_empty || self.has_same_request(other));
         let (details, other_details) = (&mut self.details, &other.details);
         if is_replaced {

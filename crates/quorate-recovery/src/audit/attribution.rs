@@ -27,7 +27,7 @@ pub(super) fn attribute_landing<'a>(
     let has_request = |replica: &&Outcome| replica.action_hash.is_some() && get_round(replica) == last_round;
     let mut candidates = Vec::from_iter(replicas.iter().filter(has_request));
     // Every executor then makes the same choice among the requests that cannot have had a certificate.
-    candidates.sort_by_key(|replica| (replica.details.token, &replica.details.metadata));
+    candidates.sort_by_key(|replica| (replica.details.token, &replica.details.metadata, replica.pinned_slot));
     let votes = Vec::from_iter(candidates.iter().filter_map(|&replica| Some((replica, replica.details.vote?))));
     let known_voters = ExecutorSet::from_iter(votes.iter().map(|(_, vote)| usize::from(vote.voter)));
     let list_viable_quorums = |candidate: &'a Outcome| {

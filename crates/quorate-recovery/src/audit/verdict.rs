@@ -88,23 +88,25 @@ impl VerdictRules<'_> {
             return Verdict::Final(outcome);
         }
         let is_complete = replicas.len() + dropped_count > self.peer_count;
-        let witnesses = outcome.pinned_slot.map_or(ExecutorSet::EMPTY, find_witnesses);
-        let request = match attribute_landing(self.quorums, &replicas, witnesses) {
+        let lowest_pin = replicas.iter().filter_map(|replica| replica.pinned_slot).min();
+        let witnesses = lowest_pin.map_or(ExecutorSet::EMPTY, find_witnesses);
+        let (request, pinned_slot) = match attribute_landing(self.quorums, &replicas, witnesses) {
             // An executor has seen the certificate, but has not built the request.
             _ if !outcome.voters.is_empty() && (is_complete || outcome.details.charge.is_some()) => {
-                outcome.details.clone()
+                (outcome.details.clone(), outcome.pinned_slot)
             }
             Attribution::Certified(replica, voters) => {
                 outcome.voters = voters;
-                replica.details.clone()
+                (replica.details.clone(), replica.pinned_slot)
             }
             _ if !is_complete => return Verdict::Provisional(Outcome { is_provisional: true, ..outcome }),
-            Attribution::Unrivaled(replica) if dropped_count == 0 => replica.details.clone(),
+            Attribution::Unrivaled(replica) if dropped_count == 0 => (replica.details.clone(), replica.pinned_slot),
             Attribution::Unrivaled(_) | Attribution::Ambiguous => {
-                OutcomeDetails { metadata: find_common_metadata(&replicas), ..OutcomeDetails::default() }
+                (OutcomeDetails { metadata: find_common_metadata(&replicas), ..OutcomeDetails::default() }, lowest_pin)
             }
         };
         let OutcomeDetails { token, metadata, charge, .. } = request;
+        outcome.pinned_slot = pinned_slot.or(lowest_pin);
         outcome.details = OutcomeDetails { token, metadata, charge, vote: None, ..outcome.details };
         Verdict::Final(outcome)
     }
@@ -177,6 +179,23 @@ mod tests {
             ("bbddd", ["expired"; 2]),
         ] {
             assert_eq!(describe_verdicts(kinds), expected, "kinds={kinds}");
+        }
+    }
+
+    #[test]
+    fn every_executor_takes_the_pin_of_the_certified_request_if_equal_bytes_have_two_pins() {
+        let mut outcomes = Vec::from_iter("xxxxb".chars().enumerate().map(create_outcome));
+        outcomes[0].pinned_slot = Some(0);
+        let quorums = Quorums::new(5);
+        for (index, stored) in outcomes.iter().enumerate() {
+            let peers = outcomes.iter().enumerate().filter(|(other_index, _)| *other_index != index);
+            let evidence = Vec::from_iter(peers.map(|(_, replica)| Evidence::Replica(replica)));
+            let rules = VerdictRules { quorums: &quorums, peer_count: 4 };
+            let verdict = rules.decide_verdict(stored, &evidence, |_| ExecutorSet::EMPTY, &mut None, 0);
+            let Verdict::Final(decided) = verdict else { panic!("verdict={verdict:?}") };
+            assert_eq!((decided.pinned_slot, decided.voters), (Some(1), (1..4).collect()), "index={index}");
+            let mut merged = stored.clone();
+            assert!(merged.merge(&decided) && merged.pinned_slot == Some(1), "index={index}, merged={merged:?}");
         }
     }
 

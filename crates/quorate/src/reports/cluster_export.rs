@@ -4,8 +4,8 @@ use anyhow::ensure;
 use quorate_client::ExecutorGroup;
 use quorate_types::GroupId;
 
-use super::ClusterGroups;
 use super::export_source::{ExportFilter, ExportSource, RowSink};
+use super::groups::{ClusterGroups, UNKNOWN_GROUPS_MESSAGE};
 
 pub struct ClusterExport {
     cluster: ClusterGroups,
@@ -48,6 +48,9 @@ impl ClusterExport {
         if sources.is_empty() {
             return Err(errors.remove(0).1);
         }
+        // The discovery assumes one group if no endpoint has answered it.
+        let has_all_groups = cluster.has_document() || sources.iter().all(|(_, source)| source.get_group_count() <= 1);
+        ensure!(has_all_groups, UNKNOWN_GROUPS_MESSAGE);
         let describe_error = |(group, error)| format!("the export lacks group {group}: {error:#}");
         Ok(Self { cluster, sources, filter, gaps: errors.into_iter().map(describe_error).collect() })
     }

@@ -25,13 +25,17 @@ impl ClusterGroups {
     /// Fails if the cluster has further groups than the result.
     pub async fn discover(options: &ClientOptions) -> anyhow::Result<Self> {
         let cluster = Self::discover_unchecked(options).await?;
-        if cluster.partition_map.is_none() {
+        if !cluster.has_document() {
             let (statuses, _) = call_all(&cluster.groups[0].executors, ExecutorClient::get_status).await;
             if statuses.iter().any(|status| status.group_count > 1) {
                 bail!(UNKNOWN_GROUPS_MESSAGE);
             }
         }
         Ok(cluster)
+    }
+
+    pub fn has_document(&self) -> bool {
+        self.partition_map.is_some()
     }
 
     pub fn find_owner(&self, intent_id: &str) -> GroupId {

@@ -73,7 +73,7 @@ async fn bot_follows_replaced_machines_and_no_other_executor_restarts() {
     let cluster = TestCluster::start().await;
     let options = ClientOptions::load(&cluster.cluster.get_description().client_config).unwrap();
     let (client, before) = (Client::connect(options).await.unwrap(), cluster.cluster.get_description().executors);
-    let expected = client.submit(&create_intent("first", 0)).await.unwrap().status;
+    let expected = client.submit(&Intent { window_ms: 30_000, ..create_intent("first", 0) }).await.unwrap().status;
     let read_files = || Vec::from_iter(before[2..].iter().map(|executor| std::fs::read(&executor.config).unwrap()));
     let files = read_files();
     cluster.apply_fault(FaultKind::Kill, "us-east-2");

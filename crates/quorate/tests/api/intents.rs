@@ -156,6 +156,7 @@ async fn largest_version_1_transaction_lands_and_needs_a_reader_of_its_version()
     let intent = Intent {
         action: Action::Instructions { instructions: vec![memo], lookup_tables: Vec::new() },
         options: TransactionOptions { transaction_version: Some(1), ..TransactionOptions::default() },
+        window_ms: 30_000,
         ..create_intent("large", 1)
     };
     let answer = cluster.submit(0, &intent).await;
