@@ -153,6 +153,10 @@ The testbed took 14.8 + 7.1 + 4.0 = 26 us here, and 23.5 on four CPUs. The targe
 | The SDK on `h2` without hyper and tonic | 6% of the bots' time with 2,100 bots, and 2% with 15 |
 | A table of the bots' own calls without hashing | 0.6 us |
 
+Sending the near backups on the stream under load was built and not kept. Its only comparison, of `--protocol grpc` with `grpc-only` on a busy host, showed 12.2 against 11.5 us in the bots, which is within the noise.
+
+[The runs of 0.5.0](where-the-time-goes.md#050-cf0d7f7f) have the final figures: 20 us at 160,000/s of `capacity.toml`, and 25 at 120,000/s, where 0.4.0 takes 41.
+
 ## Phases under overload
 
 `report_time_breakdown.py` got 9 to 16 samples per run of `surge.toml`. The explanations were only one cause: each tick drew one record, which was mostly a rejection, and

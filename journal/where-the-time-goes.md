@@ -210,3 +210,94 @@ They no longer sleep with caps.
   actions, its retries and its redundant bots, and its CPU plan gives us-east-2 four workers instead of five. None of these was measured alone.
 - **The testbed.** The reports mark the emulator and the ledger as saturated in every new run at 130,000 and 160,000/s, so those latencies include their delays. In `priority.toml` and `many-bots.toml` the bots
   fall behind by hundreds of milliseconds or more, so on one machine neither run separates the executors' limit from the testbed's.
+
+## 0.5.0 (cf0d7f7f)
+
+0.4.0 and cf0d7f7f ran alternately for three rounds, as release builds, on one machine of the same kind. The commit lacks the last changes to admission and to the caps' reports (9de03f86 to 71849971).
+`capacity.toml` ran for 7 s and `peak.toml` for 8 s, both without caps and after a warm-up of 2 s. All runs had `--reread-s 1`, and 0.5.0 had `--drain-s 3`. The host took 5.9 to 8.7 vCPUs from three runs (†),
+and at most 1.0 from the others. No report has a violation. The limit is still 283,000/s.
+
+**The highest rate without a miss rose from 100,000/s to 160,000/s, which is 1.8 times below the limit. The main job is still 2.5 times below it, and misses 36 to 37% on a quiet host.**
+
+### The runs
+
+Each cell lists the three rounds. The top of `surge.toml` is seconds 5 to 12. CPU time is the busiest executor's, per offered intent.
+
+| `surge.toml` | Missed, % | Landed per second at the top, thousands | Times below the limit | CPU, us |
+| --- | --- | --- | --- | --- |
+| 0.4.0, without caps | 50.4, 47.9, 44.9 | 79, 85, 92 | 3.6, 3.3, 3.1 | 33, 33, 34 |
+| 0.5.0, with caps | **63.2†, 36.8, 36.3** | 49†, 112, 113 | 5.8†, **2.5, 2.5** | 28†, 32, 33 |
+
+| Binary | Rate | Missed | p99 in ms: New York | Frankfurt | Tokyo | CPU, us | Testbed, us |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | `peak.toml` | 0, 0, 0 | 45.4, 44.4, 44.2 | 45.2, 44.3, 44.2 | 80.6, 79.7, 79.5 | 66, 62, 59 | 88, 87, 82 |
+| | 80,000 | 0, 0, 0 | 48, 45, 45 | 48, 45, 45 | 83, 81, 81 | 54, 54, 52 | 55, 56, 55 |
+| | 100,000 | 16.5%†, 0, 0 | ∞†, 114, 54 | ∞†, 112, 52 | ∞†, 120, 82 | 41†, 48, 46 | 39†, 54, 51 |
+| | 120,000 | 29.4%†, 0, 6.9% | ∞†, 126, ∞ | ∞†, 119, ∞ | ∞†, 155, ∞ | 37†, 48, 49 | 28†, 41, 42 |
+| 0.5.0 | `peak.toml` | 0, 0, 0 | 45.1, 44.8, 44.8 | 45.1, 44.6, 44.8 | 80.4, 80.0, 80.1 | 69, 65, 67 | 85, 80, 83 |
+| | 100,000 | 0, 0, 0 | 58, 57, 57 | 58, 57, 56 | 117, 92, 91 | 35, 34, 32 | 29, 29, 28 |
+| | 120,000 | 0, 0, 0 | 59, 59, 58 | 59, 59, 58 | 118, 118, 119 | 31, 32, 31 | 25, 25, 24 |
+| | 140,000 | 0, 0, 0 | 62, 64, 65 | 63, 65, 64 | 94, 96, 94 | 29, 30, 29 | 22, 22, 22 |
+| | **160,000** | **0, 0, 0** | 83, 82, 83 | 71, 69, 81 | 95, 95, 95 | 29, 28, 29 | 20, 20, 20 |
+| | 180,000 | 4.7%, 9, 32 | 283, 223, 135 | ∞, 138, 133 | ∞, 268, 266 | 30, 30, 30 | 19, 19, 18 |
+
+Three figures got worse. The peak takes 8% more CPU time and 9% more bytes between regions. At 100,000/s the median from New York is 52 ms, where 0.4.0 had 45 and 57 in its quiet runs. At 120,000/s Tokyo's p99 is 118 ms in
+every run, although it is 94 at higher rates. That is close to the floor without one of its two nearest remote executors; the cause is not traced.
+
+The following ran on 0.5.0 only:
+
+| Workload | Missed | Other figures |
+| --- | --- | --- |
+| `priority.toml` for 10 s | 71%, and **none of 108,992 `high` intents** | The flood's seconds landed 123,000, 99,000, 114,000 and 110,000. The next missed 2,000, and later ones none. The bots were 24 ms late at p99. |
+| `many-bots.toml` | 22% | 57,000/s landed of the 100,000, and nothing missed from second 11 on, which includes the kill. The bots took 105 us per intent, and were 17 ms late at p99. |
+| `replacements.toml` | None of 2.4 million | p99 of 156, 120 and 126 ms. The replaced executors were ready after 0.8 to 3.3 s. |
+| `outages.toml`, twice, with `--drain-s 1 --reread-s 0` | 29%; 9,942 and 5,914 of 2.4 million with a live quorum | Restarts took 1.5 to 1.7 s. In the first run 34 intents had no final answer after the drain. |
+| `peak.toml` with caps | None | p99 of 45.4, 45.3 and 80.7 ms; 76 us and 1,022 bytes |
+
+### Phases
+
+Milliseconds from a New York trigger, over intents that landed. `surge.toml` is the second round in seconds 5 to 7.8, before the fault, with 74 samples. Its slowest 1% is one sample per run, so the range of the
+three runs follows. 140,000/s is the second round, with 170 samples.
+
+| Phase | `surge.toml`: first / half / last | Long tail | Slowest 1%, at half | 140,000/s: first / half / last | Long tail | Slowest 1%, at half |
+| --- | --- | --- | --- | --- | --- | --- |
+| The bot has made its call | 0.4 | | 0.8 to 15 | 0.2 | | 0.7 |
+| The request has arrived | 6.2 / 48.1 / 83.5 | 35, distance | 77 to 104 | 4.6 / 46.3 / 81.7 | 35, distance | 51 |
+| The vote is signed and synced | 11.9 / **82.0** / 88.6 | 7 | 213 to 239 | 9.0 / 51.0 / 51.0 | 0; 3.1 executors sign | 80 |
+| The transaction is sent | 85.5 | | 239 to 277 | 53.2 | | 82 |
+| The bot has its answer | 146 | | 342 to 424 | 111 | | 144 |
+
+The median batch has 31 members in both.
+
+### What the executors do
+
+Percent of one CPU in us-east-1, in the same runs. The script took only one or two samples of the threads' states in each, so waiting for the disk is not separated from sleeping.
+
+| Threads | Computing | In the kernel | Waiting for a CPU | Asleep or waiting for the disk |
+| --- | --- | --- | --- | --- |
+| `surge.toml`: 5 workers | 413 | 15 | 9 | 63 |
+| Gateway | 39 | 14 | 25 | 22 |
+| Log writer | 3 | 12 | 21 | 64 |
+| Others | 15 | 20 | 88 | |
+| 140,000/s: 5 workers | 333 | 23 | 4 | 140 |
+| Gateway | 22 | 9 | 10 | 59 |
+| Log writer | 2 | 3 | 7 | 88 |
+| Others | 18 | 10 | 83 | |
+
+At the top of `surge.toml` the workers run for 86 to 96% of the time in New York, 94 to 97% in Frankfurt and 87 to 89% in Tokyo. At 140,000/s it is 71%, 83% and 52%.
+
+### Why the last ones are last
+
+- **More work.** In `surge.toml` the first vote follows its request by 6 ms, and the third by 34, against 5 at 140,000/s. The third is Frankfurt's, whose executors have four workers and are the busiest.
+- **Not the network.** A request reaches the third executor 42 ms after the first.
+- **Not the disk.** The first vote includes a sync.
+- **The fault** costs a fifth: the quiet runs land 125,000 and 130,000/s before it, and 103,000 and 101,000 from it on.
+- **A slower machine.** In the run that lost 5.9 vCPUs, the third vote took 125 ms, and the rate fell from 70,000 to 26,000/s during the top.
+
+### What stands in the way
+
+- **The workers' CPU time.** The top of `surge.toml` needs 200,000/s from workers that are over 90% busy at 128,000. Its mix and caps, and the rejection of the rest, take the difference from the 160,000 to 180,000 of `capacity.toml`;
+  they were not measured apart here. Nothing was measured with AVX-512 on a quiet machine.
+- **Lost CPUs cost more than their share.** A fifth of the vCPUs took over half of the throughput, in one run.
+- **The testbed** takes 20 us at 160,000/s against its budget of 17, and holds 6 or 7 of the 32 vCPUs. No report up to that rate marks a part of it as saturated. In the quiet runs of `surge.toml` the emulator is late for 4 to 6% of its
+  deliveries, and the bots are late for 7% of the triggers of `priority.toml` and 26% of those of `many-bots.toml`.
