@@ -45,6 +45,10 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [One judgement of health](health-judgement.md)
 - [Voting before the history arrives](voting-before-the-history.md)
 - [The backlog after an outage](backlog-after-an-outage.md)
+- [Replacing a machine, and bots that follow](replacements.md)
+- [The first start without a prepared directory](first-start-in-containers.md)
+- [Static groups](static-groups.md)
+- [The handover](handover.md)
 
 ## Speed
 
@@ -65,6 +69,8 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Caps under load](caps-under-load.md)
 - [What the outcomes cost](outcome-costs.md)
 - [The testbed's cost in a cascade](testbed-cost.md)
+- [An overload should land the capacity](overload-at-capacity.md)
+- [Intervals at a high rate](batching-intervals.md)
 
 ## Storage
 
@@ -96,6 +102,8 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Landing on a Solana that misbehaves](solana-faults.md)
 - [Leaders, providers and sending services that differ from a test validator](solana-front-ends.md)
 - [The default pin on Solana](default-pin-on-solana.md)
+- [Streaming accounts and landings from Solana](solana-streams.md)
+- [Version 1 transactions, and a request's lifetime](version-1-and-lifetimes.md)
 - [Keeping the state of five slots](pinned-state.md)
 - [The intent address](intent-address.md)
 
