@@ -1,7 +1,7 @@
 //! An empty disk votes before it has the history.
 
 use quorate_membership::RecoveryWait;
-use quorate_simulator::{ActionKind, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{ActionKind, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome};
 use quorate_wire::Condition;
 
@@ -255,5 +255,44 @@ fn executor_with_a_gap_votes_on_a_batch_in_one_message_and_not_on_its_old_id() {
     assert!([0, 1, 3].iter().all(|&index| outcomes[index].voters.contains(B)), "outcomes={outcomes:?}");
     let work = world.get_history().work;
     assert_eq!((work.vote_count - earlier.vote_count, work.vote_message_count - earlier.vote_message_count), (9, 3));
+    fill_gaps(&mut world);
+}
+
+/// A has an empty disk and C an outdated one. Their gaps end at the checkpoint of B, which loses its disk. D and E then restart.
+fn lose_checkpoint_of_two_gaps() -> World {
+    let settings = Settings::new(1, create_topology(&[3, 2], |_, _| 60));
+    let mut world = start_long_history(Settings { checkpoint_interval_us: 20 * SECOND, ..settings });
+    let get_checkpoint_slot = |world: &World, index| world.find_node_state(index).unwrap().checkpoint.slot;
+    let outage = kill_executors(&mut world, &[C]);
+    decide_late_ids(&mut world);
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, D) > 0));
+    world.run_for(2 * SECOND);
+    restart_executor(&mut world, B, FaultKind::Kill);
+    world.run_for(19 * SECOND);
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, B) > get_checkpoint_slot(world, D)));
+    restart_executor(&mut world, A, FaultKind::Wipe);
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_executors_with_gap() == to_set(&[A, C])));
+    world.apply_fault(FaultKind::Wipe.with_targets([B]));
+    [A, C].into_iter().for_each(|index| await_activation(&mut world, index));
+    kill_executors(&mut world, &[D, E]);
+    world.undo_all_faults();
+    world
+}
+
+/// See `bug-two-history-gaps-deadlock.md`.
+#[test]
+#[should_panic(expected = "deadlock: executors_with_gap={0, 2}")]
+fn known_issue_two_gaps_whose_checkpoint_is_lost_deadlock() {
+    let mut world = lose_checkpoint_of_two_gaps();
+    let is_ready = world.wait_until(120 * SECOND, World::is_ready);
+    assert!(is_ready, "deadlock: executors_with_gap={:?}", world.find_executors_with_gap());
+}
+
+#[test]
+fn restart_of_the_executors_with_a_gap_ends_their_deadlock() {
+    let mut world = lose_checkpoint_of_two_gaps();
+    assert!(!world.wait_until(60 * SECOND, World::is_ready));
+    [A, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
     fill_gaps(&mut world);
 }
