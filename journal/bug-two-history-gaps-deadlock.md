@@ -12,14 +12,11 @@ No checkpoint rose either. In the first seed the other executors had restarted, 
 
 I first assumed that this takes three lost disks. An outdated disk opens a gap too.
 
-## Fix
+## Open
 
-An executor with a gap now serves the copy for another gap. Its reply claims only its own checkpoint, and no followed block, as after a restart with that disk.
+A restart of the two executors ends the deadlock, because a gap exists only in memory.
 
-That alone would be unsafe. `run_gap_transfer` accumulated its sources over time: it could count C while C lacks a refusal, C could then copy it from H, and H could count after it has lost its disk. A peer now counts only if the same incarnation replied in the previous pass. A process's store only grows, so the last pass has what all disks had between the two.
+It is not enough to let an executor with a gap serve that copy. `run_gap_transfer` accumulates its sources over time: it could count C while C lacks a refusal, C could then copy it from H, and H could count after it has lost its disk.
 
-## Not covered
-
-No model, test or mutation covers that race, or the followed block in the reply; both rest on the argument above.
-
-By the rule, three gaps among five executors leave too few peers that have followed the blocks. A restart of the executors with a gap should end that wait, because a gap exists only in memory. It did for two gaps before the fix.
+Commit bed002e0 has a fix that also requires the same processes to reply in two consecutive passes. Both seeds and 500 others pass with it. It is reverted, because only an argument supports its safety: it needs
+a test of that race and of the followed block in the reply, each with a mutation. Three gaps among five executors would still wait.

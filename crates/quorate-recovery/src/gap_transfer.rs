@@ -1,6 +1,5 @@
 //! Opens and fills the [`HistoryGap`](crate::HistoryGap).
 
-use std::collections::BTreeMap;
 use std::io;
 
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, OutcomeFilter};
@@ -41,15 +40,10 @@ pub async fn run_gap_transfer<S: CatchUpStream>(
     // with every peer, and a quorum that has followed the gap's blocks has every landing. An empty disk counts, because it
     // skips only blocks whose landings it has copied.
     let (mut sources, mut followers) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
-    // An outcome can move to a disk that was already copied, from one that is then lost. So a peer counts only if the same
-    // process replied in the previous pass: the copies then include what all disks had between the two passes.
-    let mut incarnations = BTreeMap::new();
     let is_complete = |sources: ExecutorSet, followers: ExecutorSet| {
         get_start_slot() >= end.slot || sources == cluster.peers && followers.len() >= cluster.get_quorum_size()
     };
     while !is_complete(sources, followers) {
-        let previous_incarnations = std::mem::take(&mut incarnations);
-        (sources, followers) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
         let inactive = host.get_view().inactive;
         for peer in Vec::from_iter(cluster.iter_nearest_peers(cluster.peers - inactive).chain(inactive.iter())) {
             let filter = OutcomeFilter::from_slots(get_start_slot()..=end.slot - 1);
@@ -63,10 +57,7 @@ pub async fn run_gap_transfer<S: CatchUpStream>(
             let result = async { transfer.run(&mut connect(peer).await?, host.create_request().await).await }.await;
             state.history.lock().release_supplier(peer);
             if let Ok(status) = result.map(|result| result.reply.status) {
-                incarnations.insert(peer, status.incarnations.0[peer]);
-                if previous_incarnations.get(&peer) == incarnations.get(&peer) {
-                    sources.insert(peer);
-                }
+                sources.insert(peer);
                 if status.followed.slot + 1 >= end.slot {
                     followers.insert(peer);
                 }

@@ -1,15 +1,14 @@
 //! Lets a start with a long history to copy end before that arrives.
 //!
 //! The start copies only the outcomes from a source's checkpoint on, which leaves a *gap* in the store. While the gap is open, an
-//! absent outcome proves nothing until a peer has confirmed it, the executor is no complete source for those slots, and its log
-//! counts the start as incomplete.
+//! absent outcome proves nothing until a peer has confirmed it, the executor is no source for those slots, and its log counts
+//! the start as incomplete.
 
 use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use quorate_types::{BlockTime, Slot};
-use quorate_wire::Selection;
 
 /// A process has at most one gap, because a peer's reply holds only for one end.
 pub struct HistoryGap {
@@ -49,11 +48,6 @@ impl HistoryGap {
     pub(crate) fn mark_filled(&self) {
         self.is_filled.store(true, Ordering::Release);
     }
-}
-
-/// Returns whether `selection` fills the requester's gap. No other state transfer has an end slot.
-pub(crate) fn is_gap_selection(selection: &Selection) -> bool {
-    matches!(selection, Selection::State { filter, .. } if *filter.slots.end() < Slot::MAX)
 }
 
 /// Fails if a reply that selects the slots from `start_slot` on may lack outcomes because of a gap. `was_filled` was read before

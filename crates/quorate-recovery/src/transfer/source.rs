@@ -12,7 +12,7 @@ use quorate_wire::{
 };
 
 use super::create_frame_error;
-use crate::history_gap::{check_selection, is_gap_selection};
+use crate::history_gap::check_selection;
 use crate::{CatchUpStream, Host};
 
 /// The most offers without a demand. All those demands fit into a socket's buffer, so both ends never block in a write.
@@ -31,9 +31,7 @@ pub async fn serve_transfers(host: &impl Host, stream: &mut impl CatchUpStream) 
     loop {
         let CatchUpFrame::Request(request) = frame else { return Err(create_frame_error()) };
         let gap = &host.get_recovery_state().gap;
-        // Two gaps may each need the other disk's outcomes. That reply claims only the checkpoint, which precedes an open gap.
-        let filter = request.selection.get_filter().filter(|_| !is_gap_selection(&request.selection));
-        let start_slot = filter.map_or(Slot::MAX, |filter| *filter.slots.start());
+        let start_slot = request.selection.get_filter().map_or(Slot::MAX, |filter| *filter.slots.start());
         let was_filled = gap.is_filled();
         check_selection(gap, was_filled, start_slot)?;
         let last_frame = match find_history_count(host, &request.selection) {
@@ -101,8 +99,6 @@ async fn send_state<H: Host>(
     for chunk in hashes.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
         stream.send_frame(CatchUpFrame::DamagedHashes(chunk.to_vec())).await?;
     }
-    let gap = &host.get_recovery_state().gap;
-    let was_filled = gap.is_filled();
     // The long part goes first, so that the state below is recent when it arrives.
     let mut pages = PageSender::new(host, stream, request, incarnation);
     pages.offer_outcomes().await?;
@@ -122,11 +118,6 @@ async fn send_state<H: Host>(
         stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
     }
     stream.send_frame(CatchUpFrame::Spending(host.export_spending_state().await)).await?;
-    // This executor has skipped the blocks of its gap without their landings.
-    let start_slot = request.selection.get_filter().map_or(0, |filter| *filter.slots.start());
-    if check_selection(gap, was_filled, start_slot).is_err() {
-        (reply.status.followed, reply.status.verified) = Default::default();
-    }
     Ok(reply)
 }
 
