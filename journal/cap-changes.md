@@ -56,6 +56,16 @@ We expected one cause, and found two.
 - **Blocked units** (2027011621, 2027011735, 8204497, and 406 and 1387 behind the checker's excuse). A start that copied through reports took the open reservations as spent. Keeping them as borrowed
   reservations needs rules for a lender's restart and for cycles. The start now waits until the peer has settled them. `models/cap_reports.rs` does not have this wait; the simulator checks it.
 
+## Reservations without a vote
+
+Seed 2027122162 blocked 4 of 16 units for the rest of the period, and refused intents that had room. No cap was exceeded. A slot-bound id had two requests with one pin. The preferred one
+had a short lifetime and had expired, so nobody could reserve for it or vote. Two claims for the other were reserved, and no vote logged them. The retention of 8 slots ended before
+the window, so no close followed, and the intent left memory without an outcome. That spent all its reservations, and the comparison did not drop them.
+
+We first suspected the checker, whose bound counts only synced claims. That bound is right: an unsynced reservation is in no message and no grant. An outcome already released those, and
+now the end of the retention does too. A *synced* reservation of such an intent is still spent, because the retention may hide its landing. A `pending` answer syncs one
+without any vote or fault, which the first scripted test showed at one executor. The comparison dropped it there, but would not at a quorum; `docs/known-issues.md` has the row.
+
 ## Checks that are strict again
 
 | Check | Fix |

@@ -138,6 +138,12 @@ impl Reservations {
         self.tally = tally;
     }
 
+    /// Releases the reservations that this process has never reported as synced, and that no grant can therefore include. The
+    /// intent must not count or send a reservation afterwards.
+    pub fn release_unsynced(&mut self, settlements: &mut Settlements) {
+        self.remove_entries(settlements, false, |entry| matches!(entry.stage, Stage::Unsynced(_)));
+    }
+
     /// Settles the reservations by the intent's `outcome`. If `has_rival_claims`, those of the landing stay undecided until
     /// [`Self::spend_all`], because the grant of a higher claim may still become known.
     pub fn apply_outcome(&mut self, settlements: &mut Settlements, outcome: &Outcome, has_rival_claims: bool) {

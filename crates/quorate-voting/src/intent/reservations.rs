@@ -55,10 +55,11 @@ impl<W> Intent<W> {
         }
     }
 
-    /// Spends the reservations that are left when the intent leaves memory: those of its landing, or all if the retention
-    /// hides whether it has landed.
+    /// Spends the reservations that are left when the intent leaves memory: those of its landing, or all synced and
+    /// restored ones if the retention hides whether it has landed.
     pub(super) fn spend_reservations(&mut self, context: &mut Context) {
         if let Some(reservations) = self.find_reservations() {
+            reservations.release_unsynced(&mut context.shared.settlements);
             reservations.spend_all(&mut context.shared.settlements);
         }
     }
