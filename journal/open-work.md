@@ -2,97 +2,110 @@
 
 What is unfinished on the way to 0.5.0, worst first. [Known issues](../docs/known-issues.md) has the rows that users see.
 
-## Regressions against 0.4.0
+## Failing seeds
 
-| What | Evidence | Next step |
+**No run of 10,000 fresh seeds has passed on the present core.** Two failed in the run from 2027120000, of which one is fixed, and two others in the run from 2027130000 on 00bedcca. So further ones are likely.
+
+| Seed | What | Next step |
 | --- | --- | --- |
-| **Refusals do not drain under load** | `outages.toml` misses 21 to 34% with a live quorum; 0.4.0 missed 0.3 to 3.5%. Some overloads end the same way. | [Not traced on processes](backlog-after-an-outage.md). From reading: a loaded shard takes one deferred input per pass, each checkpoint logs and wakes the whole backlog, and refusals have no batches. By an estimate, 1.3 million unfinished intents exceed the log's limit and end the process. |
-| **An overload collapses with AVX-512** | One run each, on a host that withheld 6 vCPUs. With caps, 200,000/s landed **12,117 of 1.6 million**. At 120,000/s, 17% missed with caps, and 24% in 0.4.0 without them. | Not traced. Admission may watch only the builds, which are no longer the limit there. |
-| Caps on a starved host | Of 100,000/s, 37,000 land with caps and 68,000 without, when the host withholds 6 to 9 vCPUs. | Measure the batches' size and the claims per intent there. |
-| A gap that cannot be filled | Seed 35000011: two more disks are lost while an executor has a gap, and the starts wait until it restarts. | `run_gap_copy` needs three followers with data. |
+| 2027137250 | **A wrong answer:** one id gets two refusals with different slots and pins. | Trace it. |
+| 2027132905 | **A wrong answer:** a false theft alarm with three executors. | Trace it. |
+| 2027127775, and 3900041 | [Two gaps in the history deadlock](bug-two-history-gaps-deadlock.md) until both executors restart. | A reverted commit has a fix. It needs tests and mutations for its two safety rules. |
+| 2027122162 | Fixed: [reservations without a vote](cap-changes.md#reservations-without-a-vote) blocked a cap. | A variant with synced reservations remains, by reading, and has no test. |
 
-## Wrong answers
+## Doubtful answers
 
-None is known within the fault model. The 15 rows of 0.4.0 have acceptance tests on real processes, except that row 11's expiry is tested only in the simulator. Of the 14 report scripts, 11 pass.
-The three on held intents expect `pending` where the design gives `no_quorum`; `api/failover.rs` and the SDKs' routing scenarios replace them. These remain doubtful:
-
-- **The fault model is narrower.** A replaced disk counts as lost until it has the history and the requests of its landings. Seed 2027013672 passes only through that; [the proof](retention-edge.md) shows that it equals a theft.
-- Seed 9300259 (an outcome stayed `Damaged` under a retention) failed once on an intermediate build, and was not reproduced.
-- Seed 880 raised a false alarm, because an import into a gap dropped a logged request. Its fix has only that seed as a test, which a change of the generator renumbers. It and seed 35000865 (a stale pin after the retention) were found outside a passing run of 10,000 seeds, so further ones are likely.
-- Two fixes lack a test that fails without them: a repair that dropped a twice-damaged record (seed 8800362 of its build), and, apart from a unit test, the sum at slot 0.
+- **Equal bytes on two pins** ([`lifetime_slots`](version-1-and-lifetimes.md)) gave differing exports. The fix has a unit test and passes the tester's script, but no seed or mutation, because the simulator gives short lifetimes another price. By reading, such a pair can still overcount a cap.
+- An export's check for groups that its discovery missed has no test.
+- **The fault model is narrower than in 0.4.0.** A replaced disk counts as lost until it has the history and the requests of its landings; [the proof](retention-edge.md) shows why. An old machine that `replace` never reached counts as a lost disk.
+- Row 11's expiry is tested only in the simulator. Seed 9300259 (an outcome stayed `Damaged`) failed once on an intermediate build.
+- A repair that dropped a twice-damaged record has no test that fails without its fix. A refusal near a full cap had the reason `ledger_timeout` in 3 of 1,067 cases; its partial fix is untested.
 - A theft that is older than the retention can go unreported after a late start. Two forgotten refusals make all exports between them exit with 3.
-- The caps' rules for changes, lost disks and reported reservations have no model, and random seeds change no cap or period. The cluster document and the gap's copy from every peer have no model either.
-
-## Checks that are weaker than they were
-
-Independent testers (models) have reviewed the first three.
-
-- On Solana, `test_swaps_land_while_nodes_misbehave` and the test of a paused ingress excuse a transient refusal beside a stall of 1 s that their own probe has measured. The product refuses an accepted pin that such a stall has aged.
-- The checker excuses a send whose system call began in time and then stalled, unless many did.
-- `TestCluster::submit` repeats after `no_quorum` without a count.
-- The cold start of 7 s is tested on links of 10 ms, and not on `global`.
-- The scripted tests of the mutations `no-incarnations` and `vote-left-with-the-retention` passed with their patches. A seed and another test now detect those, but the two tests need repair.
+- No model has the caps' rules for changes and lost disks, the cluster document, the gap's copy from every peer, or closes in batches.
+- One run on separate machines had four `late_send` violations, which the ledger declined. They are not traced.
 
 ## The cascade
 
-[Where the time goes](where-the-time-goes.md) has the last runs against 0.4.0. All quiet figures are without AVX-512; **nothing was measured with it on a quiet machine**, where a signature now costs half.
+[Where the time goes](where-the-time-goes.md#050-cf0d7f7f) has the runs against 0.4.0, which lack the last changes to admission. **Nothing was measured with AVX-512 on a quiet machine.**
 
 | Measure | Now | Target |
 | --- | --- | --- |
-| Highest rate without a miss, with caps, for 10 s | 130,000/s in three runs of three; 0.4.0 reaches 100,000/s without caps. 160,000/s misses 7 to 15% without caps. | 200,000/s for 30 s |
-| The busiest executor at 130,000/s | 37 to 39 us | 24 |
-| **`surge.toml`** | **44 to 50% missed, as with 0.4.0.** It lands 80,000 to 94,000/s, less than the steady rate; not traced. | No miss |
-| `many-bots.toml` | 96% missed, with saturated bots | No miss |
-| `priority.toml` | 46% of the `high` intents missed, with bots that were 1.3 s late | None |
-| `peak.toml` with caps | No miss; p99 of 46 to 47, 46 to 48 and 81 to 82 ms, with no run of 0.4.0 beside it | 44, 44 and 80 |
-| [Shard and codec](batch-path.md), in the replay | 4.1 us, and 6.5 under load | 3.5 |
-| [Caps](caps-under-load.md) in a shard under load | 3.5 us | 10% of the CPU time |
-| [The busiest gateway](gateway-batches.md) | 5.4 us | 1.5 |
-| [Log threads; store and other threads](outcome-costs.md) | 1.3 to 1.6 us; 2.2 | 0.7; 1.3 |
-| [The testbed](testbed-cost.md) | 40 us at 100,000/s, and 23 at 200,000/s | 17 |
-| Export | 2.4 to 3.3 s per million | 1 s |
-| Python | All of 10,000/s, and 30 to 81% of 20,000/s | 20,000/s |
-| HTTP/1.1 at 20,000/s | No miss, in one run of 3 s | Met |
-| Memory beside 100 million outcomes; TLS; `instructions`; separate machines | Not measured | |
+| Highest rate without a miss | 160,000/s for 7 s without caps; 0.4.0 reaches 100,000. With caps and the actions of `surge.toml`, an earlier commit held 100,000 and missed 8.5 to 16% of 130,000. | 200,000/s with caps, for 30 s |
+| The busiest executor | 29 us without caps; 39 to 40 with caps and that mix | 24 |
+| **`surge.toml`** | **36 and 37% missed, and 63% on a starved host**; 0.4.0 misses 45 to 50% | No miss |
+| `many-bots.toml` | 22% missed; the bots take 105 us | No miss |
+| `priority.toml` | No `high` miss in quiet runs; 2,000 misses in the second after the flood. It collapses on a starved host. | Met on a quiet host, apart from that second |
+| `peak.toml` | p99 of 44.8 / 44.8 / 80.1 ms, against 44.4 / 44.3 / 79.7; 8% more CPU time and 9% more bytes | No worse |
+| **Five separate machines** | **125,000/s; beyond that it collapses** to 48,000 to 148,000, and uses up ids | 250,000/s |
+| Memory beside 100 million outcomes | 827 MB at 100,000/s, in one run | Met |
+| Shard and codec; gateway; store | 7, 3.1 and 2.1 us | 3.5, 1.5 and 1.3 |
+| Caps | About 10% of a worker's profile, but a small rig lands 46,000/s with them and 69,000 without | 10% |
+| The testbed | 20 us | 17 |
+| Export | 1.9 to 2.5 s per million before its last change; 0.9 s after it, on a faster CPU with shorter rows | 1 s |
+| Python | All of 16,000/s, and 29% of 20,000/s; all of it on a faster CPU | 20,000/s |
+
+Changes that are on by default **without a measured gain**, and need an alternating run:
+
+- [Dividing the builds](batch-path.md) among equally fast quorums. Its unweighted form missed more than the nearest quorum did, and the weighted one was not timed alone. Tokyo's p99 of 118 ms at 120,000/s may come from it.
+- The [intervals](batching-intervals.md) of passes and the larger build batches. Their cost to `bursts.toml` is unknown.
 
 Steps that were not tried:
 
-- A lock and a socket per link. The network's lock costs 2.6 us per intent, and is 40 to 53% busy at 150,000/s.
-- Spreading the signatures. A build takes 24 us on busy SMT siblings, and New York builds 85%.
-- Claims from the unsigned message, and batches with two claims.
-- Batches at an executor whose look-ups are deferred. It forms none, and splits those of its peers.
-- Rejections at the gateway, before the decoding. Fewer than 4.2 messages per intent for many bots.
-- The ledger's large datagrams and remote receivers are tested on loopback, but not timed.
+- Finding the delay that admission does not count on separate machines.
+- A lock and a socket per link. The network job is 13% of the workers' time, and by an estimate 19% with AVX-512.
+- Batches with two claims, for redundant bots. Batches of restored intents. Splits after a power loss, which cost `surge.toml` a fifth.
+- Gateway threads for many connections. TLS, and the fill of the signer's eight lanes, are not timed.
+- The fault workloads without a miss in 0.4.0 were not run on the present code.
 
 ## Return to service
 
 | Measure | Now | Target |
 | --- | --- | --- |
-| An empty disk beside 20 million outcomes | It votes after 1.1 to 2.5 s. 1, 16,101 and 76,389 of 639,228 missed, on a host that withheld 3 to 4 vCPUs. | 3 s beside 100 million, and no miss |
-| The history's copy | 1.25 million outcomes/s | 2 million |
-| `random-workload` | Not run | 0.01% |
+| An empty disk beside 100 million outcomes | It votes after 0.6 s, in one run. `empty-disk.toml` itself was not run. | 3 s, and no miss |
+| The history's copy | 0.87 million outcomes/s at that size | 2 million |
+| `outages.toml` | 5,611 to 9,942 of 2.4 million missed with a quorum. Power returns in 1.5 to 2.4 s. | None later than 2 s after the power, or 0.5 s after other faults |
+| `random-workload` | 7 of 240,609 at 4,000/s; up to 0.05% in the simulator. Runs on an overloaded machine missed up to 151,094. | 0.01% at 40,000/s |
+| `replacements.toml` | No miss in 2.4 million, in one run | Three runs |
+| `quorate-simulator sweep` | 17 uncontested misses in 180 scenarios with two faults | None |
 
-A start can still log "no member has an intact data directory" without cause. Near a spent cap, refusals waited 10 s after one power loss, against the documented 3.
-With two gaps, one intact peer, throttled links and slow disks, most calls for old landed ids got no final answer in 6 s.
+An executor that loses its disk after all its peers were replaced needs `quorate apply`. The other rows of the known issues are unchanged. No container engine has built the image or run a pod.
 
-## Structure and CI
+## Groups
 
-- `Node` still has shared fields, `progress` is not renamed, and `copy` only in `quorate-voting`.
-- `.ci/run` runs eight jobs at once. It passed on 4c814cfe in 719 s beside other load. Three passes in a row, a cold cache and two cores were not tried.
-- 10,000 fresh seeds pass (from 2027050000). A whole run of the mutations took 697 s and detected 97 of 102. The other five and one new one were then detected alone: two after their patches were extended, two by other checks, and one with more seeds.
-- `scripts/check-long` and `models/check-models` were never run whole. The model of batches does not finish at four members and two peers. Most new cluster tests ran fewer than ten times under load.
-- The new certificate for leaders was compared with agave's, but not tried against Frankendancer. No test in CI migrates a Solana cluster, or an executor with a DNS name.
+| Measure | Now | Target |
+| --- | --- | --- |
+| Four groups on separate machines | 500,000/s missed 0.03, 5.8 and 15%; 400,000/s missed 0, 0 and 2.2% | No miss at 500,000/s |
+| CPU time per intent with 1, 2 and 4 groups on one machine | 157, 149 and 114 us | Within 10% |
+| An executor's CPU time with 20 groups | 27% more | 20% |
+| **The handover** | **Not built.** [Its entry](handover.md) has a model of the source's rules, and ten remaining steps. | |
 
-## Not on main
+Forwarding's CPU time is not measured. A group that is down during `quorate stop` returns without it.
 
-- Yellowstone streams pass their tests on a branch. They need a review, runs with forks and Tower, a change of `watch` without a restart, the example keeper and the porting guide.
-- Not started: replacements without a restart (G5), SDKs that follow the document, container files and a first start without a prepared directory.
-- Groups have a plan, and untested types and configuration on a branch. So have three changes to the backlog of refusals. The handover is not started.
-- Not started on Solana: version 1 transactions, `lifetime_slots` and the price ladder, and an outcome subscription that survives its executor.
-- The docs lack the small desk's deployment and the figures of 0.5.0, and the README is over its 600 words.
+## Solana
+
+- Under Tower with forks, 11 to 23% of transfers got only 503s beside streams and keepers, against 4% without; not traced, and not run again after the last fix.
+- `ledger.watch` subscribes to all account writes, whose cost at a provider is unknown. `watched_accounts` still needs a restart. The keeper's figures are from a debug build on a busy machine.
+- A takeover after a failed ingress waits for the cluster's lifetime, not the request's.
+- The certificate for leaders was not tried against Frankendancer. No test in CI migrates a Solana cluster, or an executor with a DNS name.
+
+## Checks that are weaker than they were
+
+- The operators' procedures run with a window of 3 s instead of 1 s in CI, and the `dev` tests repeat after `stale_feed` and `no_quorum`. `scripts/check-long procedures` keeps 1 s, and has not been run.
+- The API tests' window of 1.5 s can fail under a stall of that length, and the Solana tests fail on a starved machine.
+- After a cap changes in a seed, the export check ignores charges that no export shows, and the sums' check is weaker.
+- The bound on signers per intent in an overload is 4.0; it was an expected failure at 3.8. Two deterministic overload tests pass narrowly, so run them after each change of policy.
+- Two Solana tests excuse a transient refusal beside a measured stall. The checker excuses a send whose system call began in time and then stalled, unless many did.
+- `TestCluster::submit` repeats after `no_quorum` without a count. The cold start of 7 s is not tested on `global`.
+- `scripts/check-long` and `models/check-models` were never run whole. The tests were not run on two cores.
+- All 114 mutations were detected on 5b014e36, in 627 s. `hidden-intent-released` was edited afterwards.
 
 ## Independent checks
 
-Two independent testers (models) checked about 370,000 intents in recorded histories, with three and five executors, batches, caps, clones, rollbacks and gaps. About 130,000 ran on 026b100b, 1,153 of them on a validator.
-None had a double landing, a false refusal or an exceeded cap. Their three finds of medium or high weight are fixed and checked again. One of them approved the eight-lane SHA-512.
-The fixes of seeds 880 and 35000865 came later, and no tester has tried them. Nobody tried separate machines or high rates.
+One independent tester (a model) checked five recorded histories of 47,000 to 137,000 intents, the last on 5b014e36. They had clones, rollbacks, wipes, caps, replacements and groups, and no double landing,
+changed answer or exceeded cap. It also migrated a loaded cluster of 0.4.0, and ran the Python and TypeScript programs of its docs. A second one reviewed the changes, and found the differing pins.
+
+Of the 14 report scripts, ten pass as they are, and the three on held intents once they resend after `no_quorum`. `default_pin_hides_trigger` passed three runs of six. The others failed in its setup, because
+strategies that fire just after `dev` has started on Solana can get `pin_unavailable`.
+
+Two small finds are open: during a stop, a forwarded call can get `pending` instead of `stopped`, and a forwarded call's refusal can have the reason `window_passed`.
+No tester has tried high rates, separate machines, Tower, groups or replacements on Solana, price ladders, three or seven executors, or the fix in 00bedcca.
