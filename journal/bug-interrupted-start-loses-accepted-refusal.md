@@ -1,0 +1,15 @@
+# An interrupted start lost an accepted refusal value
+
+**Found by** simulator seed 2027137250, as a violation of `AgreedRefusal`.
+
+**How it showed.** The members 1, 3 and 4 accepted a refusal with slot 501 and pin 496, and it became final. Executor 4 was killed 8 ms later, before it had synced the outcome, and the disks of 1 and 3 were rolled back.
+Executor 4 then started, was killed at once, and started again. All three members sent drafts, and agreed on slot 721 and pin 422.
+
+**It is within the fault model.** Only two disks were rolled back. The trace also shows rollbacks of 2 and 4, but the simulator reduces those to kills while two disks are damaged.
+
+**Cause.** `Voting::restore` appends two log records for an intent that the executor's own log has closed. `write_recovery_close` appends the first, with a new `RefusalState` that has no accepted value and a new `earliest_block`.
+`restore_refusal` appends the second, with the earlier state. `replay_log` took only an intent's last record, so a crash that kept the first and lost the second discarded the synced accepted value.
+
+**The id cannot land.** Both records have the close, with the same `max_expiry_slot` as before. So the executor never votes, and every start copies the close. Only the refusal's value could change.
+
+**Wrong guess.** The seed enables history gaps, but the refusal was newer than every checkpoint, and no transfer omitted it.
