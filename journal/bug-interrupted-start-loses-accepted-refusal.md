@@ -13,3 +13,10 @@ Executor 4 then started, was killed at once, and started again. All three member
 **The id cannot land.** Both records have the close, with the same `max_expiry_slot` as before. So the executor never votes, and every start copies the close. Only the refusal's value could change.
 
 **Wrong guess.** The seed enables history gaps, but the refusal was newer than every checkpoint, and no transfer omitted it.
+
+**Fix.** `replay_log` merges the refusal states of an intent's records with `RefusalState::merge`, which keeps the value of the latest view and the earliest block. Within one process each state includes the earlier ones, so the result
+differs only after an interrupted start. With the fix, the seed's faults are unchanged, and every refusal has slot 501.
+
+**Not chosen.** Restoring the state before the close is appended would also work, but every later change to `Voting::restore` would have to keep that order.
+
+**Test:** `close_of_an_interrupted_start_keeps_the_earlier_refusal_state`.

@@ -16,12 +16,18 @@ pub struct Replay {
 /// Replays `records`. `is_formatted` says whether `init` created the directory.
 pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool) -> Replay {
     let mut persistent_state = if is_formatted { PersistentState::from_init() } else { PersistentState::default() };
-    let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::new());
+    let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::<_, UnfinishedIntent>::new());
     let mut spending = Vec::new();
     for record in records {
         match record {
-            // A later record of an intent restates the earlier ones.
-            LogRecord::Intent { terms, record, requests, refusal, reservations } => {
+            // A later record of an intent restates the earlier ones, apart from `refusal`: a start appends its close before
+            // the state that it restores, and a crash can end the log between those two records.
+            LogRecord::Intent { terms, record, requests, mut refusal, reservations } => {
+                if let Some(state) = &mut refusal
+                    && let Some(earlier_state) = unfinished.get(&terms.key).and_then(|intent| intent.refusal.as_ref())
+                {
+                    state.merge(earlier_state);
+                }
                 let (max_expiry_slot, requests) = (record.get_max_expiry_slot(), requests.into_vec());
                 let has_record = !record.ballots.is_empty() || record.close.is_some();
                 let close = record.close;
@@ -48,4 +54,35 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool) -> Replay {
     }
     let unfinished = unfinished.into_values().collect();
     Replay { persistent_state, outcomes, unfinished, spending }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_rules::{IntentKind, Proposal, Record, RefusalState, RefusalValue, RefusedRequest, ViewId};
+    use quorate_types::{BlockTime, IntentKey, RefusalReason};
+    use quorate_wire::IntentTerms;
+
+    use super::*;
+
+    fn create_closed_record(state: RefusalState) -> LogRecord {
+        LogRecord::Intent {
+            terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::Ordinary, deadline_ms: 1 },
+            record: Record::from_recovery(0),
+            requests: Default::default(),
+            refusal: Some(Box::new(state)),
+            reservations: Default::default(),
+        }
+    }
+
+    #[test]
+    fn close_of_an_interrupted_start_keeps_the_earlier_refusal_state() {
+        let (block, request) = (BlockTime { slot: 5, time_ms: 100 }, RefusedRequest::default());
+        let value = RefusalValue { reason: RefusalReason::StalePin, block, request: request.clone() };
+        let accepted = Some(Proposal { view: ViewId::default(), value });
+        let expected = RefusalState { earliest_block: block, request: request.clone(), accepted };
+        let later = RefusalState { earliest_block: BlockTime { slot: 9, time_ms: 180 }, request, accepted: None };
+        let replay = replay_log(vec![create_closed_record(expected.clone()), create_closed_record(later)], true);
+        let states = Vec::from_iter(replay.unfinished.into_iter().map(|intent| intent.refusal));
+        assert_eq!(states, [Some(Box::new(expected))]);
+    }
 }
