@@ -43,6 +43,10 @@ No run was made on an idle machine or on two cores.
 
 - **All jobs in one session.** With `sched_autogroup_enabled`, Linux divides the CPUs among sessions and applies `nice` only within one. Beside other
   users' compilers, eight clusters shared one session's part, the load average reached 420, and the Solana tests got only 503. Each job now has its own session.
+- **A test that counted the kernel's buffers.** The gateway's test of buffered input took the bytes that a client had sent for those that the server had read. With a `tcp_rmem` of 32 MiB, a blocked
+  connection's receive queue can hold a whole HTTP/2 window. It failed 2 runs of 48, and once in CI. Subtracting the queue from `/proc/net/tcp` failed too: beside another test's 16,000 sockets it timed out once in eight runs,
+  probably because each read of that file blocked the test's one thread. The test now limits the receive buffer, and passed 90 runs of 90.
+- **Four cores for a validator.** At a load average near 100, two Solana tests got too many 503s. Those jobs now reserve eight.
 
 ## Mutations
 

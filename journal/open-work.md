@@ -4,13 +4,14 @@ What is unfinished on the way to 0.5.0, worst first. [Known issues](../docs/know
 
 ## Failing seeds
 
-**No run of 10,000 fresh seeds has passed on the present core.** Two failed in the run from 2027120000, of which one is fixed, and two others in the run from 2027130000 on 00bedcca. So further ones are likely.
+**No run of 10,000 fresh seeds has passed on the present core.** Each of three runs (from 2027120000, 2027130000 and 2027140000) had two failures, so further causes are likely.
+The last run, on the present core, had only the deadlock.
 
 | Seed | What | Next step |
 | --- | --- | --- |
-| 2027137250 | **A wrong answer:** one id gets two refusals with different slots and pins. | Trace it. |
-| 2027132905 | **A wrong answer:** a false theft alarm with three executors. | Trace it. |
-| 2027127775, and 3900041 | [Two gaps in the history deadlock](bug-two-history-gaps-deadlock.md) until both executors restart. | A reverted commit has a fix. It needs tests and mutations for its two safety rules. |
+| 2027132905 | **A wrong answer, open:** [a repair loses a landing's request](bug-repair-loses-request.md), which raises a false alarm and loses its token and id. | Choose among the entry's four options. |
+| 2027127775, 2027147281, 2027148751, 3900041 | **Open:** [two gaps in the history deadlock](bug-two-history-gaps-deadlock.md) until both executors restart. | The reverted commit bed002e0 passes all four. It needs tests and mutations for its two safety rules. |
+| 2027137250 | Fixed: [an interrupted start lost an accepted refusal](bug-interrupted-start-loses-accepted-refusal.md). | It has a unit test, but no scripted scenario or mutation. |
 | 2027122162 | Fixed: [reservations without a vote](cap-changes.md#reservations-without-a-vote) blocked a cap. | A variant with synced reservations remains, by reading, and has no test. |
 
 ## Doubtful answers
@@ -97,7 +98,7 @@ Forwarding's CPU time is not measured. A group that is down during `quorate stop
 - Two Solana tests excuse a transient refusal beside a measured stall. The checker excuses a send whose system call began in time and then stalled, unless many did.
 - `TestCluster::submit` repeats after `no_quorum` without a count. The cold start of 7 s is not tested on `global`.
 - `scripts/check-long` and `models/check-models` were never run whole. The tests were not run on two cores.
-- All 114 mutations were detected on 5b014e36, in 627 s. `hidden-intent-released` was edited afterwards.
+- All 114 mutations were detected on 5b014e36, in 627 s. The fixes of seeds 2027122162 and 2027137250 came later, and one edited `hidden-intent-released`.
 
 ## Independent checks
 
@@ -108,4 +109,4 @@ Of the 14 report scripts, ten pass as they are, and the three on held intents on
 strategies that fire just after `dev` has started on Solana can get `pin_unavailable`.
 
 Two small finds are open: during a stop, a forwarded call can get `pending` instead of `stopped`, and a forwarded call's refusal can have the reason `window_passed`.
-No tester has tried high rates, separate machines, Tower, groups or replacements on Solana, price ladders, three or seven executors, or the fix in 00bedcca.
+No tester has tried high rates, separate machines, Tower, groups or replacements on Solana, price ladders, three or seven executors, or the fixes of seeds 2027122162 and 2027137250.
