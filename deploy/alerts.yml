@@ -1,6 +1,6 @@
 # Prometheus alert rules. One scrape job is one cluster, and its name starts with "quorate".
 # With several groups, an alert that has the label "group" is about that group alone.
-# docs/metrics.md describes the metrics, and docs/operations.md the procedures.
+# docs/reference/metrics.md describes the metrics, and docs/operating/operations.md the procedures.
 groups:
   - name: quorate-safety
     rules:
@@ -51,7 +51,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "At least one executor has the problem {{ $labels.problem }}."
-          description: quorate status names the executors, and docs/operations.md describes the problem.
+          description: quorate status names the executors, and docs/operating/monitoring.md describes the problem.
 
       - alert: QuorateNoQuorum
         expr: (max by (job, group) (quorate_has_quorum * quorate_ready) or on (job) 0 * max by (job) (up{job=~"quorate.*"})) == 0
@@ -240,7 +240,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} is filling."
-          description: Every executor stores the same data, so enlarge all disks. docs/operations.md has the procedure.
+          description: Every executor stores the same data, so enlarge all disks. docs/operating/operations.md has the procedure.
 
       - alert: QuorateDiskLow
         expr: max by (job) (quorate_problem_executors{problem="disk_low"}) > 0

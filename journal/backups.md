@@ -6,7 +6,7 @@ A request had one path to the cluster, and the SDKs guessed from scores when to 
 were requests that never reached a usable ingress.
 
 Now every intent goes to two executors at once. The second holds its copy, and drops it without a reply once a peer has forwarded the
-intent. The copy is a sealed UDP datagram. [docs/sdks.md](../docs/sdks.md#routing) has the rules.
+intent. The copy is a sealed UDP datagram. [docs/bots/sdks.md](../docs/bots/sdks.md#routing) has the rules.
 
 ## The prototype
 

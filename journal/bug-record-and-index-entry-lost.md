@@ -38,4 +38,4 @@ took it for a dropped one. Its id then read as absent on that disk, and nothing 
 ## The simulator's damage
 
 The simulator damages outcomes down to one intact copy, also beside two lost disks. For an id that the retention can drop it keeps three copies. With one, 1 of 600 seeds (83000599) left three calls `pending`,
-which was not traced. The retention can drop that last copy before the repair, which is outside the [fault model](../docs/guarantees.md#fault-model). Allowing that would need a new excuse in the liveness check, so the limit stays.
+which was not traced. The retention can drop that last copy before the repair, which is outside the [fault model](../docs/concepts/guarantees.md#fault-model). Allowing that would need a new excuse in the liveness check, so the limit stays.

@@ -4,7 +4,7 @@
 107% on real processes. A sequencer, charge notices, charge inquiries and presumed sums each narrowed one case, in 1,400 lines, and sums cannot
 be merged: two executors that have each missed other landings never learn the total.
 
-**Decision.** A cap's units have identities, so sets of them merge. `docs/protocol.md` has the rules.
+**Decision.** A cap's units have identities, so sets of them merge. `docs/internals/protocol.md` has the rules.
 
 ## Options
 

@@ -29,4 +29,4 @@ I first required a quorum of clocks to agree. That is simpler, but it stops thre
 
 ## Forced by physics
 
-A pause that no clock counts, and a delay after the send, have their proofs in `docs/guarantees.md`, and their executions in the simulator's `impossibilities.rs`.
+A pause that no clock counts, and a delay after the send, have their proofs in `docs/concepts/guarantees.md`, and their executions in the simulator's `impossibilities.rs`.

@@ -4,7 +4,7 @@
 
 A bot's trigger must become exactly one transaction on the ledger within 300 ms, with a p99 under 150 ms from New York,
 Frankfurt and Tokyo. Machines crash, and they also compute wrong bytes from a bad feed or a bad build. A transaction
-that has been sent cannot be withdrawn. [docs/protocol.md](../docs/protocol.md) has the resulting rules. This entry says
+that has been sent cannot be withdrawn. [docs/internals/protocol.md](../docs/internals/protocol.md) has the resulting rules. This entry says
 why they have that shape, and which known ideas they reuse.
 
 ## Options

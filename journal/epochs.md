@@ -8,7 +8,7 @@ defeated every sign and lost refusals. A clone across a partition landed an id t
 ## Decision
 
 No rule asks whether a disk is stale. A start without every peer lands a record that names its incarnation, a fence makes every voter read that record, and
-refusals and final stops are stored on every member. `docs/protocol.md` has the arguments.
+refusals and final stops are stored on every member. `docs/internals/protocol.md` has the arguments.
 
 | Choice | Alternative | Reason |
 | --- | --- | --- |

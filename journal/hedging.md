@@ -10,7 +10,7 @@ A stalled ingress may cost 3 ms and no intent. The simple rule, a copy to every 
 ## Choice
 
 The SDK's router is a state machine without I/O, and its tests run on virtual time with the round trips of `global`.
-`docs/rust-sdk.md` has the rules. The reasons:
+`docs/bots/rust-sdk.md` has the rules. The reasons:
 
 - **One copy at a time, to the nearest.** With a second executor in the region, its failure shows after 3.5 ms more.
 - **Two copies if they go far.** From Tokyo, learning that the first alternative is down too takes 153 ms, and the landing

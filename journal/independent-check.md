@@ -3,7 +3,7 @@
 ## Problem
 
 The history checker shares the SDK and the transaction builder with the product, and the simulator does not run the
-executor's threads. A model that had written none of the code listed the promises (`docs/guarantees.md`), wrote
+executor's threads. A model that had written none of the code listed the promises (`docs/concepts/guarantees.md`), wrote
 `tests/audit`, and read `quorate-executor` against the protocol and against the storage, transport and ledger crates.
 
 ## Design
@@ -106,7 +106,7 @@ timestamps, which the smaller send buffer and the measured round trip assume.
 
 ### Promises without a check in the audit
 
-`promises.py` covers promises 1, 2, 4 and 5 and the deadline of promise 3, within the limits that `docs/guarantees.md` states.
+`promises.py` covers promises 1, 2, 4 and 5 and the deadline of promise 3, within the limits that `docs/concepts/guarantees.md` states.
 
 | Promise | Checked instead by |
 | --- | --- |
@@ -251,7 +251,7 @@ the spending meter, the retention, the upgrade and the export. It did not read t
 | A pause of 3 s at 6,000 intents/s raised 159 alarms for a stolen key. The monitor judged the first blocks after the pause before it had noticed the pause. | The log of the same run; no check read the alarms then | The monitor reads the clock for each event. Only the audit's check of the alarms guards it. |
 | An executor with a directory of 0.1.0 exited and called the ledger replaced, if it started within the slot of its newest landing. A second start would have succeeded. | `run_upgrade_audit.py --crash` from fdfd5ff | It expects only the slot before that landing. |
 | The long audit had failed since the redesign of the repair, on a reworded log message. | Its first run | The expected text |
-| `docs/transactions.md` said that a lost disk forgets only its open reservations. It also forgets landings that none of its sources counted. | Read | The page. The bound of a third per lost disk holds. |
+| `docs/reference/transactions.md` said that a lost disk forgets only its open reservations. It also forgets landings that none of its sources counted. | Read | The page. The bound of a third per lost disk holds. |
 
 **Not fixed.** A recovery takes each outcome from one peer, even if another peer's copy has more details. In one run, two executors
 knew the token of one landing among 2,468, and both were wiped in turn. Every later export of that period exits with 3 and says

@@ -12,7 +12,7 @@ disk, of which the outcome is 104. Peers also need the outcomes in insertion ord
    compression, a 256 MiB cache, a journal that is synced once per second from another thread. It has no insertion
    order; that would need a second keyspace, so the comparison favors it.
 2. **Segments and index runs.** Outcomes are appended once. Only 8-byte index entries are merged. See
-   `docs/storage.md`.
+   `docs/internals/storage.md`.
 
 ```sh
 cargo build --release -p quorate-storage --examples --features compare-fjall   # at commit fdfd5ff

@@ -8,7 +8,7 @@ The simulator had one fee payer, no stop and complete blocks, so it showed none 
 
 ## Decision
 
-Commit c184430 made these changes; `docs/protocol.md` has the arguments.
+Commit c184430 made these changes; `docs/internals/protocol.md` has the arguments.
 
 - A close names the slot that its sender has followed, and a refusal by expiry needs a quorum of followers. Slot-bound ids
   lose their solitary answer, so a minority now answers `pending`.
@@ -27,7 +27,7 @@ restart, so the generator draws those as whole episodes.
 | 166 | A voter did not count a landing against its cap. | Two product defects. Most came from a period that ended only when the status was read. A voter also refunded a slot-bound intent that it dropped at the end of the retention; it now counts that as spent. |
 | 5 | An outcome lacked its token or action. | The checker was wrong: it expected them of a voter that first stored the outcome after the retention. |
 | 1 | A recovery skipped a landing. | A gap in the log restored the followed slot from before a rolled-back store. The reset now holds. |
-| 4 | No progress, with damaged outcomes on a majority and a retention of a few slots. | Not traced. They resemble the limit in `docs/guarantees.md` on outcomes that the peers no longer retain. |
+| 4 | No progress, with damaged outcomes on a majority and a retention of a few slots. | Not traced. They resemble the limit in `docs/concepts/guarantees.md` on outcomes that the peers no longer retain. |
 
 The first attempt excused every voter that had overlooked a slot-bound landing. It was dropped, because the fault model
 includes omissions and the cap's bound has no such exception. Attributing all 166 seeds to the refund was a wrong guess too:

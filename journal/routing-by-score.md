@@ -8,7 +8,7 @@ had three budgets, two lateness detectors and a periodic sweep, and Rust did not
 
 ## Choice
 
-`docs/sdks.md` has the rules. The Rust router has 21 named constants instead of 36, and is not shorter: about 1,250 lines
+`docs/bots/sdks.md` has the rules. The Rust router has 21 named constants instead of 36, and is not shorter: about 1,250 lines
 instead of 1,070, now with the clock offset, settling and provisional results.
 
 - **The executor reports its time to a quorum.** A bot with one intent per second cannot measure it. The report rides on

@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[docs/benchmarking.md](../docs/benchmarking.md#separate-machines) has the commands. The emulator's links have no bandwidth
+[docs/internals/benchmarking.md](../docs/internals/benchmarking.md#separate-machines) has the commands. The emulator's links have no bandwidth
 limit by default. These carry 1 to 2 Gbit/s per machine, which showed three bugs in runs 1 to 36.
 [Runs 37 to 98](#the-last-send-time-the-budget-and-the-cold-start) address what those left open.
 
@@ -138,7 +138,7 @@ id, and never left recovery.
 
 ## The last send time, the budget and the cold start
 
-[docs/ledger.md](../docs/ledger.md#the-last-send-time) has the resulting rules. Most comparisons are of single, noisy runs.
+[docs/internals/ledger.md](../docs/internals/ledger.md#the-last-send-time) has the resulting rules. Most comparisons are of single, noisy runs.
 
 | Problem | Change | Result |
 | --- | --- | --- |

@@ -56,7 +56,7 @@ A new follower takes over when its snapshot is complete, so the accounts that bo
 
 ## Measurements
 
-[Solana](../docs/solana.md#measurements) has the keeper's figures. The mean sweep landed 1.16, 1.23 and 1.54 blocks after its change, and the direct bot's 1.00 to 1.03. With the nearest executor killed and one stream cut, it was 2.01 to 2.21.
+[Solana](../docs/operating/solana.md#measurements) has the keeper's figures. The mean sweep landed 1.16, 1.23 and 1.54 blocks after its change, and the direct bot's 1.00 to 1.03. With the nearest executor killed and one stream cut, it was 2.01 to 2.21.
 An executor held 427 to 439 MiB. With 5,000 changes per second the keeper's WebSocket was closed, so that run has no figures.
 
 ### Forks

@@ -45,7 +45,7 @@ intent in 1.1 million. Five of them also had 474 to 731 stalls outside system ca
 Any check comes before the send, and a host can stop the CPU between the two, in user space or in the kernel. A margin
 before the deadline helps only for stalls shorter than it. `SO_TXTIME` with the `etf` queueing discipline would move the
 check to the device's queue; it needs root to set up, still leaves the driver's part, and was not tried. Only the
-receiver can close the gap, and the ledger's own limit is the blockhash's age. So `docs/guarantees.md` states the limit.
+receiver can close the gap, and the ledger's own limit is the blockhash's age. So `docs/concepts/guarantees.md` states the limit.
 
 ## Wrong guess
 

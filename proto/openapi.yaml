@@ -3,7 +3,7 @@ info:
   title: quorate Executor API
   version: "1"
   description: >-
-    Every executor serves this API, on the same port as gRPC. docs/api.md is the manual, and docs/refusals.md lists
+    Every executor serves this API, on the same port as gRPC. docs/reference/api.md is the manual, and docs/reference/refusals.md lists
     the codes.
 security:
   - bearerToken: []
@@ -200,7 +200,7 @@ paths:
   /v1/cluster:
     get:
       operationId: getCluster
-      summary: Read the public part of the cluster document. docs/configuration.md describes its signature.
+      summary: Read the public part of the cluster document. docs/reference/configuration.md describes its signature.
       security: []
       responses:
         "200":
@@ -307,7 +307,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      summary: Read the metrics of docs/metrics.md.
+      summary: Read the metrics of docs/reference/metrics.md.
       security: []
       responses:
         "200":

@@ -1,5 +1,5 @@
 # Build it in the root of the repository: docker build --file deploy/containers/Dockerfile --tag quorate:0.5.0 .
-# docs/containers.md is the guide.
+# docs/operating/containers.md is the guide.
 
 FROM rust:1.95-bookworm AS build
 RUN apt-get update && apt-get install --yes --no-install-recommends python3-venv

@@ -1,4 +1,4 @@
-# One executor in Kubernetes. docs/containers.md is the guide, and sets the three variables.
+# One executor in Kubernetes. docs/operating/containers.md is the guide, and sets the three variables.
 # Each executor has its own StatefulSet, so that a pod mounts no other executor's identity.
 
 apiVersion: v1

@@ -1,4 +1,7 @@
-"""Reads positions and prices of the simulated market through the ledger's JSON-RPC. See docs/simulated-market.md."""
+"""Reads positions and prices of the simulated market through the ledger's JSON-RPC.
+
+See docs/reference/simulated-market.md.
+"""
 
 import base64
 import json

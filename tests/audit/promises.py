@@ -1,4 +1,4 @@
-"""Checks a history against the promises of docs/guarantees.md."""
+"""Checks a history against the promises of docs/concepts/guarantees.md."""
 
 import base64
 import math

@@ -1,4 +1,4 @@
-"""Upgrades a loaded deployment of an earlier release by the steps of docs/upgrading.md, and checks every answer.
+"""Upgrades a loaded deployment of an earlier release by docs/operating/upgrading.md, and checks every answer.
 
 The deployment comes from the earlier `quorate init`, and runs on loopback addresses. QUORATE_BINARY is the new binary.
 """

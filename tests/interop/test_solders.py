@@ -25,7 +25,9 @@ DOCUMENTED_ACTIONS = {
     action["kind"]: action
     for action in map(
         json.loads,
-        re.findall(r"^```json\n(.*?)```", (REPOSITORY / "docs/strategies.md").read_text(), re.MULTILINE | re.DOTALL),
+        re.findall(
+            r"^```json\n(.*?)```", (REPOSITORY / "docs/bots/strategies.md").read_text(), re.MULTILINE | re.DOTALL
+        ),
     )
 }
 

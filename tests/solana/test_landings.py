@@ -141,7 +141,7 @@ def test_status_serves_and_shows_the_fee_payer_balance(cluster: Cluster) -> None
 
 def test_transfer_of_the_manual_lands(cluster: Cluster) -> None:
     root = Path(__file__).parents[2]
-    (commands,) = re.findall(r"```sh\n(FEE_PAYER=.*?)```", (root / "docs/solana.md").read_text(), re.DOTALL)
+    (commands,) = re.findall(r"```sh\n(FEE_PAYER=.*?)```", (root / "docs/operating/solana.md").read_text(), re.DOTALL)
     script = f'quorate() {{ "$QUORATE_BINARY" "$@"; }}\n{commands}'
     output = subprocess.check_output(["bash", "-ec", script], cwd=cluster.data_dir.parent, text=True)
     (landing,) = cluster.node.list_landings("first-transfer")

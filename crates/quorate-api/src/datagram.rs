@@ -1,4 +1,4 @@
-//! The datagram that carries backups. `docs/api.md` has the format.
+//! The datagram that carries backups. `docs/reference/api.md` has the format.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;

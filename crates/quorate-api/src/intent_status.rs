@@ -14,7 +14,8 @@ use crate::proto::intent_answer::Status;
 /// No token's name and no address starts with it.
 pub const UNNAMED_ID_PREFIX: char = '#';
 
-/// Reasons are the codes of `docs/refusals.md`. They are text, so that an older client passes on a newer code.
+/// Reasons are the codes of `docs/reference/refusals.md`. They are text, so that an older client passes on a newer
+/// code.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IntentStatus {
     /// Final: the ledger accepted the transaction.

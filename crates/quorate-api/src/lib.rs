@@ -1,6 +1,6 @@
 //! The Executor API's messages, JSON shapes and error codes, shared by the server and its clients.
 //!
-//! `docs/api.md` is the manual.
+//! `docs/reference/api.md` is the manual.
 
 mod call;
 pub mod config;

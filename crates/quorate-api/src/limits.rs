@@ -1,4 +1,4 @@
-//! The defaults and limits of the API. `docs/api.md` lists them for users.
+//! The defaults and limits of the API. `docs/reference/api.md` lists them for users.
 
 pub use quorate_types::{DEFAULT_WINDOW_MS, MAX_WINDOW_MS};
 

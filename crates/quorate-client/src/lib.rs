@@ -1,4 +1,4 @@
-//! The Rust SDK. `docs/rust-sdk.md` is the manual.
+//! The Rust SDK. `docs/bots/rust-sdk.md` is the manual.
 //!
 //! ```no_run
 //! use quorate_client::{Action, Address, Client, ClientOptions, Intent, IntentStatus};

@@ -19,7 +19,8 @@ use crate::topology::{Link, Region, Topology, TopologyFile};
 
 const DEFAULT_DATA_ROOT: &str = "/var/lib/quorate";
 const DEFAULT_LOCAL_RTT_MS: f64 = 0.5;
-const HEADER: &str = "# Edit this file, and then run `quorate apply`. docs/configuration.md describes every key.\n\n";
+const HEADER: &str =
+    "# Edit this file, and then run `quorate apply`. docs/reference/configuration.md describes every key.\n\n";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

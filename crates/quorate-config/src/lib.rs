@@ -1,6 +1,6 @@
 //! Topologies, executor and client configuration, keys, tokens and cluster initialization.
 //!
-//! `docs/configuration.md` describes every file and key.
+//! `docs/reference/configuration.md` describes every file and key.
 
 mod administration;
 mod certificates;

@@ -10,8 +10,10 @@ const CLUSTER: &str = include_str!("../../../deploy/cluster.toml");
 const TOPOLOGY: &str = include_str!("../../../topologies/global.toml");
 const SOLANA_KEYS: &str = "genesis_hash = \"11111111111111111111111111111111\"\nfirst_block_height = 1\n";
 type Parser = fn(&str) -> Option<quorate_config::ConfigError>;
-const REFERENCE: &str =
-    concat!(include_str!("../../../docs/configuration.md"), include_str!("../../../docs/transactions.md"));
+const REFERENCE: &str = concat!(
+    include_str!("../../../docs/reference/configuration.md"),
+    include_str!("../../../docs/reference/limits.md")
+);
 
 /// Test 1 of RFC 8032, section 7.1.
 const ED25519_VECTOR: &str = "9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60\

@@ -1,4 +1,4 @@
-//! Enforces the layers in `docs/architecture.md`, between the crates and between the modules of each.
+//! Enforces the layers in `docs/internals/architecture.md`, between the crates and between the modules of each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

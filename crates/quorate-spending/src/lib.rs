@@ -13,7 +13,8 @@
 //! | When a starting executor may reserve | `start_check.rs` |
 //!
 //! Reservations stay with their intent. The units are shared by all shards, which lock them once for the claims of a
-//! batch, and once for all the [`Settlements`] of a pass. `docs/protocol.md` has the argument, and `models/` the model.
+//! batch, and once for all the [`Settlements`] of a pass. `docs/internals/protocol.md` has the argument, and `models/`
+//! the model.
 
 mod account;
 mod allocator;

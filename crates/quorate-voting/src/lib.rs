@@ -2,7 +2,7 @@
 //!
 //! A [`Shard`] takes the intents of one key range from request to outcome. It receives time as an argument, and holds
 //! whatever depends on a log record until the driver reports the record's sync. `quorate-rules` has the checks on which
-//! safety rests, so this crate affects only latency and liveness. `docs/protocol.md` has the argument.
+//! safety rests, so this crate affects only latency and liveness. `docs/internals/protocol.md` has the argument.
 
 mod batch;
 mod build_queue;

@@ -258,7 +258,7 @@ def test_wheel_works_in_a_clean_environment(cluster: Cluster, tmp_path: Path, re
     packages = [*tmp_path.glob("*.whl"), *requirements]
     run_python(sys.executable, "-m", "pip", "--python", python, "install", "--no-compile", *packages)
     assert len(list(tmp_path.glob("environment/lib/*/site-packages/quorate/py.typed"))) == 1
-    example = (REPOSITORY / "docs/python-sdk.md").read_text().split("```python\n")[1].split("```")[0]
+    example = (REPOSITORY / "docs/bots/python-sdk.md").read_text().split("```python\n")[1].split("```")[0]
     example = example.replace("cluster/clients/testbed/client.toml", cluster.description["client_config"])
     assert run_python(python, "-W", "error", "-c", example).startswith("landed")
 

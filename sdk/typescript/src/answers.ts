@@ -25,7 +25,7 @@ export interface Submitted {
 /** Final: the intent never lands. */
 export interface Refused {
   readonly status: "refused";
-  /** A refusal code of docs/refusals.md. */
+  /** A refusal code of docs/reference/refusals.md. */
   readonly reason: string;
   /** Only for a dry run: the values behind `reason`, for people. `quorate explain` has those of other intents. */
   readonly detail?: string;

@@ -1,4 +1,4 @@
-/** Seals and sends the datagrams that carry backups. docs/api.md has the format. */
+/** Seals and sends the datagrams that carry backups. docs/reference/api.md has the format. */
 
 import { createCipheriv, createSecretKey, type KeyObject } from "node:crypto";
 import { createSocket, type Socket } from "node:dgram";

@@ -16,7 +16,7 @@ export class RejectedError extends QuorateError {
 
   constructor(
     readonly httpStatus: number,
-    /** An error code of docs/refusals.md. */
+    /** An error code of docs/reference/refusals.md. */
     readonly code: string,
     detail: string,
   ) {

@@ -1,4 +1,4 @@
-/** Asynchronous client of a quorate cluster. The manual is docs/typescript-sdk.md. */
+/** Asynchronous client of a quorate cluster. The manual is docs/bots/typescript-sdk.md. */
 
 export type { Certified, FinalAnswer, Pending, Refused, Submitted } from "./answers.js";
 export { Client, type ReadOptions, type SubmitOptions, type SubscribeOptions } from "./client.js";

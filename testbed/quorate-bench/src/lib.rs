@@ -1,4 +1,4 @@
-//! Runs workloads and reports on them. `docs/benchmarking.md` is the manual.
+//! Runs workloads and reports on them. `docs/internals/benchmarking.md` is the manual.
 //!
 //! [`run_bench`] does everything on one machine. On separate machines, [`run_load`] fires one region's share, and the
 //! checker merges the histories.

@@ -1,4 +1,4 @@
-//! A local quorate cluster behind a network emulator, with fault injection. See `docs/testbed.md`.
+//! A local quorate cluster behind a network emulator, with fault injection. See `docs/internals/testbed.md`.
 
 mod active_fault;
 mod cluster;

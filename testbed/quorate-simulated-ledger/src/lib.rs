@@ -1,4 +1,4 @@
-//! The simulated ledger. `docs/ledger.md` describes its rules and its JSON-RPC.
+//! The simulated ledger. `docs/internals/ledger.md` describes its rules and its JSON-RPC.
 
 mod admission;
 mod chain;

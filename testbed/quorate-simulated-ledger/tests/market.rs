@@ -144,9 +144,9 @@ fn state_and_documented_addresses_match_golden_values() {
     );
     let addresses =
         AccountClass::ALL.map(|class| class.derive_address(0)).into_iter().chain([get_lookup_table_address()]);
-    let documentation = include_str!("../../../docs/simulated-market.md");
+    let documentation = include_str!("../../../docs/reference/simulated-market.md");
     for address in addresses {
-        assert!(documentation.contains(&address.to_string()), "docs/simulated-market.md lacks {address}");
+        assert!(documentation.contains(&address.to_string()), "docs/reference/simulated-market.md lacks {address}");
     }
     assert_ne!(Market::new(2, 10).get_update(SLOT), market.get_update(SLOT));
 }

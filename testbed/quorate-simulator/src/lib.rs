@@ -2,7 +2,8 @@
 //!
 //! A [`World`] runs the real node core, through the real wire codecs, on a simulated network, disks,
 //! clocks and ledger. One seeded generator makes every choice, so a seed replays exactly. The world records a
-//! [`History`], and each function in [`checkers`] tests one guarantee against it. `docs/verification.md` has the usage.
+//! [`History`], and each function in [`checkers`] tests one guarantee against it. `docs/internals/verification.md` has
+//! the usage.
 
 mod bookkeeping;
 mod caps;

@@ -1,4 +1,5 @@
-//! Generates the tables of `docs/refusals.md`, `docs/metrics.md` and `docs/operations.md`, and fails if a page is stale.
+//! Generates the tables of `docs/reference/refusals.md`, `docs/reference/metrics.md` and
+//! `docs/operating/monitoring.md`, and fails if a page is stale.
 //!
 //! `UPDATE_DOCS=1 cargo test -p quorate-gateway references` rewrites the pages.
 
@@ -40,14 +41,17 @@ fn refusal_reference_is_current() {
     for code in ErrorCode::ALL {
         writeln!(errors, "| `{}` | {} | {} |", code.to_code(), code.to_http_status(), code.to_description()).unwrap();
     }
-    check_page("refusals.md", &[("| refusal | cause |", refusals), ("| error | HTTP status | cause |", errors)]);
+    check_page(
+        "reference/refusals.md",
+        &[("| refusal | cause |", refusals), ("| error | HTTP status | cause |", errors)],
+    );
 }
 
 #[test]
 fn problem_reference_is_current() {
     let rows =
         Condition::ALL.iter().map(|problem| format!("| `{}` | {} |\n", problem.to_code(), problem.to_description()));
-    check_page("operations.md", &[("| problem | meaning |", rows.collect())]);
+    check_page("operating/monitoring.md", &[("| problem | meaning |", rows.collect())]);
 }
 
 #[tokio::test]
@@ -86,5 +90,5 @@ async fn metric_reference_is_current_and_values_reach_the_scrape() {
         rows.push(format!("| `{name}` | {kind} | {} | {help} |\n", labels.join(", ")));
     }
     rows.sort();
-    check_page("metrics.md", &[("| metric | type | labels | meaning |", rows.concat())]);
+    check_page("reference/metrics.md", &[("| metric | type | labels | meaning |", rows.concat())]);
 }

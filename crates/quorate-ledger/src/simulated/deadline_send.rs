@@ -3,7 +3,7 @@
 //! A thread that is preempted or stopped between reading the clock and entering the kernel would send arbitrarily
 //! late. On x86-64 with glibc 2.35 or later, the check and the `syscall` instruction form a restartable sequence
 //! (`rseq(2)`): after any preemption or signal in between, the clock is read again. What remains is a delay inside or
-//! below the kernel; `docs/guarantees.md` lists the cases.
+//! below the kernel; `docs/concepts/guarantees.md` lists the cases.
 
 use std::io;
 use std::net::UdpSocket;

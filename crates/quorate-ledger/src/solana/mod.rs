@@ -1,4 +1,4 @@
-//! The [`LedgerConnection`] to Solana. `docs/solana.md` gives the rules.
+//! The [`LedgerConnection`] to Solana. `docs/operating/solana.md` gives the rules.
 //!
 //! State comes from confirmed blocks and outcomes from finalized ones, both through JSON-RPC and an optional
 //! stream. Transactions go to the leaders over QUIC, and to any further endpoints.

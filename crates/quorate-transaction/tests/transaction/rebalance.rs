@@ -1,4 +1,4 @@
-//! The expected amounts here are worked out from `docs/strategies.md`, not taken from the strategy's output.
+//! The expected amounts here are worked out from `docs/bots/strategies.md`, not taken from the strategy's output.
 
 use proptest::prelude::*;
 use quorate_transaction::builtin::{ASSET_REGISTRY, Asset, AssetRegistry, OraclePrice};

@@ -9,7 +9,7 @@ use super::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The machines, regions and round-trip times; see docs/configuration.md.
+    /// The machines, regions and round-trip times; see docs/reference/configuration.md.
     #[arg(long, value_name = "FILE")]
     cluster_file: PathBuf,
     /// The directory to create. It holds every secret of the cluster.

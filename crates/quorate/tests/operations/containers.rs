@@ -1,4 +1,4 @@
-//! The start of `docs/containers.md`, with the files as a pod sees them.
+//! The start of `docs/operating/containers.md`, with the files as a pod sees them.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};

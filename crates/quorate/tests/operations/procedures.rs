@@ -1,4 +1,4 @@
-//! One test for each section of `docs/operations.md`.
+//! One test for each section of `docs/operating/operations.md`.
 
 use std::fs;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! `docs/rolling-upgrades.md`, with a second binary whose packets and log records have a further field.
+//! `docs/operating/rolling-upgrades.md`, with a second binary whose packets and log records have a further field.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

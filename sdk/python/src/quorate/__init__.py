@@ -1,4 +1,4 @@
-"""Asynchronous client of a quorate cluster. The manual is docs/python-sdk.md."""
+"""Asynchronous client of a quorate cluster. The manual is docs/bots/python-sdk.md."""
 
 from .answers import Certified, FinalAnswer, Pending, Refused, Submitted
 from .client import Client

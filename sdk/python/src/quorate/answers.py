@@ -37,7 +37,7 @@ class Submitted:
 
 @dataclass(frozen=True, slots=True)
 class Refused:
-    """Final: the intent never lands. `reason` is a refusal code of docs/refusals.md."""
+    """Final: the intent never lands. `reason` is a refusal code of docs/reference/refusals.md."""
 
     reason: str
     detail: str | None = field(default=None, compare=False)

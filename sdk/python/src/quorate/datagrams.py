@@ -1,4 +1,4 @@
-"""Seals and sends the datagrams that carry backups. docs/api.md has the format."""
+"""Seals and sends the datagrams that carry backups. docs/reference/api.md has the format."""
 
 import contextlib
 import socket

@@ -12,7 +12,7 @@ class ConfigError(QuorateError):
 class RejectedError(QuorateError):
     """The call had no effect: it was never sent, or every executor that got it rejected it.
 
-    `code` is an error code of docs/refusals.md.
+    `code` is an error code of docs/reference/refusals.md.
     """
 
     def __init__(self, http_status: int, code: str, message: str) -> None:

@@ -1,4 +1,4 @@
-//! The checker's part of the benchmark report. `docs/benchmarking.md` has the method.
+//! The checker's part of the benchmark report. `docs/internals/benchmarking.md` has the method.
 
 use std::collections::BTreeMap;
 

@@ -36,7 +36,7 @@ pub enum ViolationKind {
 }
 
 impl ViolationKind {
-    /// Returns the number of the promise in `docs/guarantees.md`.
+    /// Returns the number of the promise in `docs/concepts/guarantees.md`.
     pub fn get_promise(self) -> u8 {
         match self {
             Self::SecondLanding | Self::SecondVersion => 1,

@@ -85,7 +85,7 @@ export type Intent = Message<"quorate.v1.Intent"> & {
   computeUnitLimit?: number;
 
   /**
-   * Micro-lamports per compute unit. Defaults to the pinned slot's fee estimate; for Solana's, see docs/solana.md.
+   * Micro-lamports per compute unit. Defaults to the pinned slot's fee estimate, or on Solana to the market price.
    *
    * @generated from field: optional uint64 compute_unit_price = 10;
    */
@@ -431,7 +431,7 @@ export type Submitted = Message<"quorate.v1.Submitted"> & {
 
   /**
    * With has_failed: the JSON text of Solana's `meta.err`, such as {"InstructionError":[2,{"Custom":1}]}. The index counts
-   * the compute-budget instructions that executors add; see docs/transactions.md.
+   * the compute-budget instructions that executors add; see docs/reference/transactions.md.
    *
    * @generated from field: optional string execution_error = 7;
    */
@@ -464,7 +464,7 @@ export const SubmittedSchema: GenMessage<Submitted> = /*@__PURE__*/
  */
 export type Refused = Message<"quorate.v1.Refused"> & {
   /**
-   * A code of docs/refusals.md.
+   * A code of docs/reference/refusals.md.
    *
    * @generated from field: string reason = 1;
    */
@@ -552,7 +552,7 @@ export type Error = Message<"quorate.v1.Error"> & {
   httpStatus: number;
 
   /**
-   * A code of docs/refusals.md.
+   * A code of docs/reference/refusals.md.
    *
    * @generated from field: string code = 2;
    */

@@ -402,7 +402,7 @@ export const CapStatusSchema: GenMessage<CapStatus> = /*@__PURE__*/
   messageDesc(file_quorate_v1_status, 1);
 
 /**
- * A condition of docs/operations.md, and the executors that have it.
+ * A condition of docs/operating/monitoring.md, and the executors that have it.
  *
  * @generated from message quorate.v1.Problem
  */
