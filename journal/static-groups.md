@@ -97,6 +97,23 @@ intent that its machines took alone, within 4%, and `g3` took 13% and 25% more.
 - **One group collapses past its capacity:** offered 250,000/s, it lands less than at 125,000/s. On one machine an overload keeps its throughput. Here the workers were only 60 to 75% busy, and in each overload
   85,000 to 331,000 intents had a certificate and were then refused as `ledger_timeout`. At 160,000/s the tunnel's interface and the UDP sockets dropped packets. Admission seems to take more than this network delivers in time; the next step is to find which delay it does not count.
 
+## More groups, on paper
+
+The table is computed from 100,000/s per group and the sizes of one group. A month has 30 days without a retention.
+
+| Groups | Machines | Capacity at 100,000/s each | A month at 40,000/s: disk and filter memory per executor | The same at 500,000/s |
+| --- | --- | --- | --- | --- |
+| 1 | 5 | 100,000/s | 21 TB, 170 GB | |
+| 4 | 20 | 400,000/s | 5.3 TB, 43 GB | |
+| 20 | 100 | 2 million/s | 1.1 TB, 8.5 GB | 13 TB, 106 GB |
+| 100 | 500 | 10 million/s | 210 GB, 1.7 GB | 2.6 TB, 21 GB |
+
+Solana's blocks hold about 250,000 transactions per second, so beyond three groups you add room for history and shrink the share of ids that one outage affects.
+With slot-bound ids and a retention, the history needs no further groups.
+
+Only these grow with the number of groups: the cluster document, the Rust SDK's connections, and a forwarding executor's streams. It has one for each
+token and group that it has forwarded to in the last minute.
+
 ## Wrong guesses
 
 - A merged outcome stream seemed a harmless default. The SDKs already read one executor of each group, and so got every row once per group, until they named the group.

@@ -189,7 +189,8 @@ impl Client {
         self.clone().wait_for_result(self.start_read(None, intent_id, wait))
     }
 
-    /// Reads an intent from one executor and from no other.
+    /// Reads an intent from one executor and from no other. `endpoint_index` counts the seeds and then the other
+    /// executors; with several groups, it counts the executors of the id's group.
     pub fn get_intent_at(
         &self,
         endpoint_index: usize,

@@ -1,6 +1,6 @@
 //! An executor's durable state: the [`DataDirectory`], the [`Log`] and the [`OutcomeStore`].
 //!
-//! `docs/internals/storage.md` gives the sync rules and the sizing. Each module documents the format of its files.
+//! `docs/internals/storage.md` gives the sync rules. Each module documents the format of its files.
 
 mod alarms;
 mod control;

@@ -2,7 +2,7 @@
 //!
 //! [`PeerLinks`] carries the protocol's frames as unreliable, prioritized, congestion-controlled datagrams under Noise.
 //! It has no socket, clock or entropy of its own, so a simulator can run it; [`PeerSocket`] connects it to UDP.
-//! [`StreamEndpoint`] carries catch-up traffic over mutual TLS. `docs/internals/transport.md` describes the behavior.
+//! [`StreamEndpoint`] carries catch-up traffic over mutual TLS. `docs/internals/architecture.md` describes the behavior.
 
 mod error;
 mod link;

@@ -1,7 +1,7 @@
 //! The version gate: one number for the formats of packets, catch-up frames, log records and transactions.
 //!
 //! A binary reads its own version and the previous one, and writes the *active* one, which the cluster document names.
-//! `docs/operating/rolling-upgrades.md` says how to add a version.
+//! `docs/internals/contributing.md` says how to add a version.
 
 use serde::{Deserialize, Serialize};
 

@@ -6,6 +6,7 @@
 //! transaction it starts at a value that the executor has read before the range, or else at zero.
 //! A landing costs its fee payer a fee, so an omitted one breaks that sequence.
 //! Nothing shows an omitted transaction that a key has only cosigned, so the executor reads the other blocks later.
+//! An index that omits both a landing and a top-up of exactly its cost passes, and counts as a node that omits a landing.
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;

@@ -1,7 +1,8 @@
 //! Decides the height of a bank that a shared node has supplied.
 //!
 //! Every expiry is counted from that height, and no hash covers it. One node that a quorum shares could otherwise make
-//! all of them refuse an intent before its bytes have expired.
+//! all of them refuse an intent before its bytes have expired. An executor that starts without an own node therefore
+//! takes the heights from three peers, or from two peers and a fallback that agree.
 
 use quorate_types::Slot;
 

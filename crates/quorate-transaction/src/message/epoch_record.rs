@@ -3,6 +3,10 @@
 //! The record's memo is spread over read-only account keys, and the group's record address follows as the last key.
 //! A block's list of keys therefore has the whole record, and no program runs that could fail.
 //! `journal/epoch-record-transaction.md` compares this with the Memo program.
+//!
+//! The keys are the record payer, the Compute Budget program, the memo and the record address. Each key of the memo has a
+//! byte that counts down from 255, and then 31 bytes of the memo's length and content. The only instructions set a constant
+//! compute budget. No limit, cap or emergency stop applies to a record.
 
 use bytes::Bytes;
 use quorate_types::Signature;

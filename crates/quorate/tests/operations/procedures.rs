@@ -1,4 +1,4 @@
-//! One test for each section of `docs/operating/operations.md`.
+//! One test for each section of `docs/operating/operations.md` and `restoring.md`.
 
 use std::fs;
 use std::time::Duration;

@@ -2,6 +2,16 @@
 //!
 //! The polls remain the only source of heights and finality. A streamed block is used only under a blockhash that they
 //! have shown, and a missing one costs a vote or a `getBlock` call.
+//!
+//! | The stream | Accounts | Landings |
+//! | --- | --- | --- |
+//! | Is cut, is silent or skips a block | The executor abstains, and asks for a replay or reads a snapshot. | `getBlock` |
+//! | Trails, or is on another fork | It abstains until the stream has the pinned block. | `getBlock`, after a wait |
+//! | Omits a transaction, or has one that the node lacks | | `getBlock` |
+//! | Omits a write from one subscription | A new snapshot, or the account is unwatched until its next write | `getBlock` |
+//! | Sends an update after its block, or two versions of a slot | A new snapshot | `getBlock` |
+//!
+//! A stream that omits a change from every subscription is a faulty node, which the other executors outvote.
 
 mod accounts;
 mod landings;
