@@ -48,7 +48,7 @@ replace it. The [docs](../README.md#documentation) describe the present.
 - [Replacing a machine, and bots that follow](replacements.md)
 - [The first start without a prepared directory](first-start-in-containers.md)
 - [Static groups](static-groups.md)
-- [The handover](handover.md)
+- [The handover, which was not built](handover.md)
 
 ## Speed
 
@@ -122,15 +122,184 @@ replace it. The [docs](../README.md#documentation) describe the present.
 
 ## Measurements with faults
 
-- [The fault workloads at 82b23fe](fault-workloads.md)
+- [The first fault workloads](fault-workloads.md)
 - [Avoidable misses](avoidable-misses.md)
 - [The 30-minute run with random faults](soak.md)
 - [Why the 30-minute run missed](soak-causes.md)
 - [Violations on a host that withholds virtual CPUs](stalled-threads.md)
 - [Runs on separate machines](separate-machines.md)
-- [The figures of 0269627](release-figures.md)
+- [The figures before 0.3.0](release-figures.md)
 
 ## Bug notes
 
-Each file `bug-NAME.md` has the cause of one bug, its fix and its test. Most of the rules that they patched have since been replaced by
-[epochs](epochs.md), [agreed refusals](agreed-refusals.md) and [ranges](caps-as-ranges.md).
+Each note has the cause of a bug, its fix and its test. Many of the rules that they patched have since been replaced by
+[epochs](epochs.md), [agreed refusals](agreed-refusals.md) and [ranges](caps-as-ranges.md). [Known issues](../docs/known-issues.md) lists what is open today.
+
+### Voting and answers
+
+- [Callers stayed `pending` on a healthy cluster](bug-callers-without-an-answer.md)
+- [Colliding requests were all refused](bug-collisions-refused.md)
+- [An equal action conflicted with an old outcome](bug-conflict-with-old-outcomes.md)
+- [A dry run exceeded its wait, or lacked its simulation](bug-dry-run-exceeds-wait.md)
+- [A lagging or isolated ingress refused dry runs](bug-dry-run-refused.md)
+- [A dry run with a short wait stayed `pending`](bug-dry-run-stays-pending.md)
+- [An error for an intent that landed](bug-errors-after-acceptance.md)
+- [A frozen default pin used up ids](bug-frozen-default-pin.md)
+- [Naming the default fee payer gave a conflict](bug-named-default-fee-payer-conflicts.md)
+- [The retention dropped intents that had no outcome yet](bug-retention-drops-accepted-intents.md)
+- [`settle` denied a conflict](bug-settle-denies-conflict.md)
+- [A request that waited for a quorum was refused as `stale_pin`](bug-stale-pin-after-quorum-returns.md)
+- [A rebalance stopped early, or was too large](bug-rebalance-stops-early.md)
+- [A panic on a strategy's own thread ended the executors](bug-strategy-thread-panic-aborts.md)
+- [A new fee payer that no disk has recorded](bug-unsynced-fee-payer-refuses-landing.md)
+
+### Deadlines, clocks and the emergency stop
+
+- [A clock at 1970 blocked a recovery](bug-clock-at-epoch.md)
+- [Sends and landings after the deadline (open)](bug-late-sends-and-landings.md)
+- [A paused virtual machine sent late](bug-paused-virtual-machine.md)
+- [A wrong clock at a start made peers send late](bug-wrong-clock-at-start-sends-late.md)
+- [A lifted emergency stop came back](bug-resume-during-recovery.md)
+- [A transport retransmitted after the emergency stop](bug-retransmission-after-stop.md)
+- [An executor with one cut link sent after a confirmed stop](bug-send-after-stop-with-one-cut-link.md)
+- [A stop that an executor confirmed without its data volume was lost](bug-stop-confirmed-without-volume.md)
+- [`quorate stop` got 401 during a rotation of the operator's token](bug-stop-during-token-rotation.md)
+
+### Recovery
+
+- [A `chown` counted as a restore, and a restore under a running executor did not](bug-chown-counts-as-move.md)
+- [A copied data directory counted as the original](bug-cloned-executor.md)
+- [A landing at the retention floor blocked a cold start](bug-cold-start-at-retention-floor.md)
+- [Damaged records that no peer retains blocked recoveries and repairs](bug-expired-record-blocks-recovery.md)
+- [An interrupted start lost an accepted refusal value](bug-interrupted-start-loses-accepted-refusal.md)
+- [A stale disk beside two empty peers forgot a refusal](bug-log-gap-beside-empty-peers.md)
+- [A waiting recovery filled its disk](bug-log-grows-during-recovery.md)
+- [Cold starts that wait after three disks were lost, damaged or down (open)](bug-lost-disks-and-log-gaps.md)
+- [A one-way cut kept a recovery from ending](bug-one-way-cut-blocks-restart.md)
+- [A refusal could be lost without a trace just after its answer](bug-refusal-precedes-renewal.md)
+- [A restored backup never signed with a newer fee payer](bug-restored-backup-rejects-fee-payer.md)
+- [One retention deleted the outcomes of every executor](bug-retention-floor-spreads-on-restart.md)
+- [A rollback that leaves no trace on the disk forgot a refusal](bug-rollback-without-a-trace.md)
+- [Behind a narrow link, a refill copied the history four times](bug-slow-bulk-is-copied-four-times.md)
+- [A slow disk stopped the comparison of refusals](bug-slow-disk-stops-refusal-copies.md)
+- [One stalled disk blocked the recovery of two executors](bug-stalled-source-blocks-recovery.md)
+- [Two gaps in the history wait for each other](bug-two-history-gaps-deadlock.md)
+- [A start without the data volume ended the cluster](bug-unmounted-volume.md)
+- [The upgrade of a log without a digest kept the cluster down for minutes](bug-upgrade-copies-whole-history.md)
+- [A start against another ledger blocked a later cold start](bug-wrong-ledger-blocks-cold-start.md)
+
+### Disks
+
+- [Harmless damage to the log failed a start, discarded the log, or counted a landing twice](bug-bad-sector-in-log.md)
+- [An expired outcome that is damaged on three disks stays quarantined (open)](bug-expired-outcome-on-three-damaged-disks.md)
+- [Another history's file, copied over a running executor, made a landing read as absent](bug-foreign-file-over-running-store.md)
+- [A flipped bit in the last log write was taken for a torn write](bug-last-write-flips-lose-refusal.md)
+- [With slow syncs the log fell behind the peak rate](bug-log-frame-limits-slow-disks.md)
+- [Damage to the start of three logs ended the cluster](bug-log-start-damage.md)
+- [A power loss shortly after a copy destroyed the copied outcomes](bug-power-loss-after-copy.md)
+- [A record that had lost its index entry too made the disk incomplete](bug-record-and-index-entry-lost.md)
+- [A restore that combined the files of two histories landed ids twice](bug-restore-mixes-histories.md)
+- [One flipped bit in a sparse segment's bitmap zeroed all its records](bug-sparse-segment-header-damage.md)
+
+### Exports and alarms
+
+- [An alarm that was raised on a full disk was lost at the next exit](bug-alarm-lost-on-full-disk.md)
+- [Completing a landing changed its token](bug-completion-moves-token.md)
+- [After a repair, exports said that the retention may have dropped outcomes](bug-damage-taken-for-retention.md)
+- [The stolen-key alarm was raised for the cluster's own transactions, and not for some foreign ones](bug-false-and-missing-alarms.md)
+- [An incomplete export exited with 0](bug-incomplete-exports.md)
+- [Replacing disks lost the tokens of landings](bug-lost-details.md)
+- [A repair from a replica without the request raises a false alarm](bug-repair-loses-request.md)
+- [A replaced disk lost its alarms and the names of revoked tokens](bug-replaced-disk-loses-alarms.md)
+- [One replaced disk made the exports of earlier periods exit with 3](bug-replaced-disk-spoils-exports.md)
+- [A landing that an earlier release knew only from its block never got its token](bug-upgraded-landing-stays-incomplete.md)
+
+### Limits and caps
+
+- [A cap counted too much](bug-cap-counts-too-much.md)
+- [A cap was exceeded without a fault](bug-cap-exceeded-without-fault.md)
+- [Up to 5/3 of a cap landed](bug-cap-under-concurrency.md)
+- [A landing early in a period stayed with its voters after their restart](bug-early-landing-is-not-adopted.md)
+- [A liquidation that the token may never run used up its id](bug-forbidden-strategy-uses-up-id.md)
+- [A landing that was counted before the clocks agreed vanished from its cap](bug-landing-counted-in-old-period.md)
+- [A landing was refunded after its other voters had lost their disks](bug-presumed-landing-is-refunded.md)
+- [After `period_s` was shortened and restored, no peer adopted the earlier sum](bug-restored-period-is-not-adopted.md)
+- [A settlement that raced a landing hid its amount from the peers](bug-settlement-hides-landing-from-cap.md)
+- [The spending counters overflowed a log record](bug-spending-record-overflow.md)
+- [Token instructions that limits did not see](bug-token-batch-evades-limits.md)
+- [Two tokens' fee limits gave different bytes](bug-token-fee-limits-split-bytes.md)
+- [A token inherited the cluster's handovers of control](bug-token-table-keeps-handovers.md)
+
+### Load and links
+
+- [The admission leaked memory with every intent](bug-admission-memory-leak.md)
+- [Each restart warned of malformed or unauthenticated datagrams](bug-false-warning-after-restart.md)
+- [Background threads could stall for over a second while they held a lock](bug-idle-priority-stalls.md)
+- [The socket to the simulated ledger survived neither an ICMP error nor a late route](bug-ledger-icmp-error.md)
+- [A longer route to the simulated ledger counted as a queue](bug-longer-route-counts-as-queue.md)
+- [Triggers that a live quorum still misses (open)](bug-misses-with-a-live-quorum.md)
+- [A path that dropped full-size datagrams refused a part of each burst](bug-mtu-black-hole.md)
+- [Narrow links with deep buffers used up ids](bug-narrow-links-use-up-ids.md)
+- [Limits of the links and the store that stay open](bug-open-link-and-store-limits.md)
+- [The misses of the random workloads](bug-random-workload-misses.md)
+- [Queues of a shard without a bound](bug-unbounded-shard-queues.md)
+
+### Solana nodes and endpoints
+
+- [A dead fallback node blocked the fill of a gap](bug-dead-fallback-blocks-gap-fill.md)
+- [An endpoint's rate limit used up ids](bug-endpoint-limit-uses-up-ids.md)
+- [A failing or slow Solana endpoint used up ids](bug-endpoint-trials-use-up-ids.md)
+- [A shared fallback's claim of finality was accepted alone](bug-fallback-claims-finality.md)
+- [A shared fallback's wrong heights refused landed intents](bug-fallback-heights-refuse-landing.md)
+- [A fallback list with the peers' own nodes held up the gap fill](bug-fallback-lists-peer-nodes.md)
+- [A reply from another chain stopped the block scanner](bug-foreign-node-stops-scanner.md)
+- [Forks of Solana refuse intents (open)](bug-forks-refuse-intents.md)
+- [New and deactivated lookup tables caused refusals](bug-lookup-tables-starve-blocks.md)
+- [The Solana market price escalated, fell short or froze](bug-market-price.md)
+- [A failing Solana node kept its calls, and a dead fallback took them](bug-node-order.md)
+- [One Solana node's outage rejected every intent](bug-one-node-outage-rejects-all.md)
+- [A shared fallback node refused landed intents](bug-shared-fallback-refuses-landing.md)
+- [A short memo ran out of compute units](bug-short-memo-runs-out-of-compute.md)
+- [A cold start on Solana read every block of the downtime](bug-solana-downtime.md)
+- [Smaller bugs of the Solana connection](bug-solana-leads.md)
+- [A throttled fallback node stopped the answers](bug-throttled-fallback-stops-answers.md)
+- [An endpoint for tips hid the loss of all other routes](bug-tip-endpoint-hides-lost-route.md)
+
+### SDKs and examples
+
+- [A step of the bot's clock extended a deadline](bug-clock-step-extends-deadline.md)
+- [A delayed backup landed after a rejection](bug-delayed-backup-lands-after-rejection.md)
+- [An invalid window left a call in doubt](bug-invalid-window-in-doubt.md)
+- [One executor's 401 ended all open calls](bug-one-401-abandons-calls.md)
+- [A pause of the bot extended a deadline](bug-paused-bot-extends-deadline.md)
+- [The Python SDK never reconnected](bug-python-never-reconnects.md)
+- [A lagging redundant bot starved the healthy one](bug-redundant-bot-starved.md)
+- [Landed intents were reported as rejected after a revocation](bug-rejected-after-revocation.md)
+- [The SDKs stalled at the end of an outage](bug-sdk-stall-after-outage.md)
+- [A slewed clock shifted a bot's deadlines](bug-slewed-clock-shifts-deadline.md)
+- [A slow name server blocked the SDKs](bug-slow-name-lookup.md)
+- [The treasury bot needed the first executor](bug-treasury-bot-needs-first-executor.md)
+
+### Commands, configuration and secrets
+
+- [Metrics without a token, ids that are dot segments, and replaced certificates](bug-api-access.md)
+- [A provider's API key reached the log](bug-api-key-in-log.md)
+- [An `executor.toml` that was cut short lifted a cap](bug-cut-configuration.md)
+- [gRPC errors without a code](bug-grpc-errors-lack-code.md)
+- [Administration commands did not converge](bug-interrupted-commands.md)
+- [A closed, full or blocked log output ended or hung an executor](bug-log-write-failure.md)
+- [Replacing the API's certificate stopped every later start](bug-own-api-certificate.md)
+- [`resume` succeeded through a client file with too few endpoints](bug-partial-client-file.md)
+- [`submit` exited with 1 for an intent that landed](bug-submit-exits-1-after-landing.md)
+- [A token in `token_file` appeared in an error](bug-token-in-path-error.md)
+- [Tokens in force](bug-tokens-in-force.md)
+- [`status` was untrue](bug-untrue-status.md)
+
+### Tests and reviews
+
+- [Clusters that started together on one host reached each other's executors](bug-concurrent-clusters-share-ports.md)
+- [The checks after the last fix](bug-final-checks.md)
+- [What the fixes after 2571404 cost](bug-fix-costs.md)
+- [After an upgrade the simulated ledger returned none of its earlier transactions](bug-ledger-bodies-lost-in-upgrade.md)
+- [A check of the arguments that a bug cannot be fixed](bug-proof-review.md)
+- [A test's intact copy counted as lost, once in about 1,200 runs](bug-test-drops-outcomes-above-logged-floor.md)

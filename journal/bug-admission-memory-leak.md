@@ -1,4 +1,4 @@
-# admission_memory_leak
+# The admission leaked memory with every intent
 
 **Found by** an independent tester (a model): at a moderate load an ingress grew by about 45 bytes per intent.
 

@@ -1,6 +1,6 @@
 # Metrics without a token, ids that are dot segments, and replaced certificates
 
-These come from the project's own records (rows 29, 59 and 28 of the list that models compiled from them).
+These come from the project's own records.
 
 **`/metrics` showed token names, caps and balances to anybody who reached the port.** Those series now need the `read` scope, unless the
 API listens only on loopback. The path still needs no token. A Prometheus without one loses the alerts on caps and balances, so

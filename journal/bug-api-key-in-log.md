@@ -1,4 +1,4 @@
-# api_key_in_log
+# A provider's API key reached the log
 
 **Found by** an independent tester (a model). A key that a provider quoted reached the log and `status` if the URL had it percent-encoded or as the user name.
 

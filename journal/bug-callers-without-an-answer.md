@@ -1,4 +1,4 @@
-# short_wait_stays_pending, overlapping_reads_stay_pending, long_window_pending_after_restart, accepted_intent_not_recorded, conflict_null_without_fault
+# Callers stayed `pending` on a healthy cluster
 
 **Found by** an independent tester (a model), all on a healthy cluster or with one restart. The tests are in the simulator's `reads.rs` and `long_windows.rs`.
 

@@ -1,4 +1,4 @@
-# A cap counts too much
+# A cap counted too much
 
 **Found by** the simulator, whose checker then excused it, by reading, and by an independent tester (a model; `old_period_spreads_spending`). The effect is a false
 `period_limit_exceeded`. The tests are in the protocol's `spending.rs` and the simulator's `bookkeeping.rs`.

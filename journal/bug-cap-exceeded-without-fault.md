@@ -1,4 +1,4 @@
-# cap_exceeded_without_fault, crash_counts_landings_twice
+# A cap was exceeded without a fault
 
 **Found by** an independent tester (a model). With one intent at a time, 150% of a cap landed on a healthy cluster. After a SIGKILL under load, an executor
 showed 40 to 200 landings too many.

@@ -1,4 +1,4 @@
-# Up to 5/3 of a cap lands under concurrency (fixed) or faults (narrowed)
+# Up to 5/3 of a cap landed
 
 **Found by** the design itself ([spending-limits.md](spending-limits.md)), and by independent testers (models). Each executor votes for at most one cap, and a landing needs three of five votes. Each
 reserved concurrent intents in its own order, so their quorums could exceed the cap, or split so that all were refused.

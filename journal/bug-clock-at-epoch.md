@@ -8,7 +8,7 @@
 
 **Test:** `handshake_succeeds_with_a_clock_at_the_epoch`.
 
-## Row 44: a lossy path without BBR
+## A lossy path without BBR
 
 Only `deploy/sysctl.conf` selected BBR. A catch-up socket now selects it too, where the kernel permits that. A kernel without BBR keeps the limit.
 Neither case was run with loss, and no test covers it.

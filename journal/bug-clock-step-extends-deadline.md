@@ -1,4 +1,4 @@
-# clock_step_extends_deadline, suspended_bot
+# A step of the bot's clock extended a deadline
 
 **Found by** independent testers (models). A trigger from before a backward step of the bot's clock landed 1.7 s after its deadline. After a
 suspension of the bot's machine, fresh triggers were refused for up to 6 s.

@@ -12,9 +12,9 @@ peers or every peer's reply. It stays complete, so it is still a source, and fiv
 
 **Tests:** `restored_copy_waits_for_the_peers_that_hold_a_refusal`, `three_moved_disks_start_with_an_empty_one`.
 
-A rolled-back block device (row 1) has [its own entry](bug-rollback-without-a-trace.md).
+A rolled-back block device has [its own entry](bug-rollback-without-a-trace.md).
 
-## An identical clone across a partition (row 7)
+## An identical clone across a partition
 
 A' has A's device and machine id, and a partition separates {A, B, C} from {A', D, E}. Both sides serve until the ledger shows a difference.
 
@@ -69,7 +69,7 @@ have heard nothing that the copy lacks. A clone on the same machine is [detected
 In run 1, B and C are dead, and a thief lands a transaction T. In run 2, they are cut off with a clone of A, land the same bytes T, and refuse x. The thief has the key, so it can sign any bytes that executors can. A, D and E then see the same blocks
 and messages in both runs, and get a request for x. Serving it breaks promise 4 in run 2, and waiting breaks promise 1 in run 1. They wait, because that loses no money and an operator can end it.
 
-That assumes that the thief has every secret. A MAC under another secret would expose a thief who has only the fee payer's key. **It breaks no promise of the brief once all executors have it,** and was not built because it is not small.
+That assumes that the thief has every secret. A MAC under another secret would expose a thief who has only the fee payer's key. **It breaks no promise once all executors have it,** and was not built because it is not small.
 The intent address has no room: it is the key and a constant, and clients compute it to find their transactions. So the MAC needs another account or instruction, which changes every transaction's bytes, and refuses those that are now within 16 bytes of the size limit.
 Old and new executors would then never match, which breaks promise 1 in a rolling upgrade while two of each are up; an upgrade that stops the cluster avoids that. Every executor would also store that secret beside the key, so a thief who has copied one machine's files would still suspend the three.
 **Expected failure:** `known_issue_foreign_landing_suspends_the_only_quorum`.

@@ -1,4 +1,4 @@
-# collision_before_pinned_slot, many_requests_for_one_id, collision_during_inbound_cut, long_window_waits_for_stalled_voter, uniform_delay_keeps_dead_voter
+# Colliding requests were all refused
 
 **Found by** independent testers (models): all requests for one id were refused, with at most one fault. The last two came from 8295c6f's exclusion rules. The tests
 are in the simulator's `collisions.rs`.

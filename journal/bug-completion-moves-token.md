@@ -1,4 +1,4 @@
-# completion_moves_token, rewrite_delays_stream
+# Completing a landing changed its token
 
 **Found by** an independent tester (a model), in the [completion of landings](bug-lost-details.md) that an executor knows only from a block.
 

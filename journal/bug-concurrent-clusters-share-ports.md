@@ -1,6 +1,6 @@
 # Clusters that started together on one host reached each other's executors
 
-Row 65 of the known bugs: three upgrade audits that a model ran at once got a 401.
+Three upgrade audits that a model ran at once got a 401.
 
 **Cause.** `run_upgrade_audit.py` used fixed loopback addresses and ports. `quorate dev` was not affected: it locks each port.
 

@@ -1,4 +1,4 @@
-# An equal action conflicts with an outcome from before format version 3 (fixed for release 0.1.0)
+# An equal action conflicted with an old outcome
 
 **Found by** reading. Such an outcome holds the hash of the whole body, with its compute-unit price and limit. A resend of the same body matches it, but the same action at
 another price got `conflict: true`.

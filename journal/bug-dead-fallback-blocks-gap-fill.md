@@ -1,6 +1,6 @@
-# dead_fallback_blocks_gap_fill, and a false refusal after three gaps (row 6)
+# A dead fallback node blocked the fill of a gap
 
-**Found by** an independent tester (a model), and row 6 by reading. With an unreachable fallback, three executors stayed at their gaps and a
+**Found by** an independent tester (a model), and the second case by reading. With an unreachable fallback, three executors stayed at their gaps and a
 refusal never came. With gaps at three nodes and omissions at the other two, a landed intent was refused.
 
 **Cause.** Only the last node's error decided whether the gap fill ran. It then accepted two followers if the other two reported gaps too,

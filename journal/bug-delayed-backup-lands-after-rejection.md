@@ -1,4 +1,4 @@
-# delayed_backup_lands_after_rejection
+# A delayed backup landed after a rejection
 
 **Found by** an independent tester (a model). A bot's trigger time was 1.7 s in the future, and its backup was delayed by 1 s. The SDK raised `RejectedError`, and the transaction then landed.
 

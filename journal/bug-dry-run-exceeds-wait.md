@@ -1,4 +1,4 @@
-# dry_run_exceeds_wait and dry_run_without_simulation
+# A dry run exceeded its wait, or lacked its simulation
 
 **Found by** an independent tester (a model). A dry run with `wait_ms=1000` took 30 s while the node hung, and one that named its temporary signer had no simulation.
 

@@ -1,4 +1,4 @@
-# dry_run_refused_at_lagging_ingress, dry_run_refused_at_minority
+# A lagging or isolated ingress refused dry runs
 
 **Found by** an independent tester (a model). An ingress with a lagging feed refused dry runs as `pin_unavailable` although its peers certified them, and one
 without a quorum refused them as `quorum_timeout`.

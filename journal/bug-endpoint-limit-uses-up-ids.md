@@ -1,4 +1,4 @@
-# endpoint_limit_uses_up_ids
+# An endpoint's rate limit used up ids
 
 **Found by** an independent tester (a model). With 60 intents per second and an endpoint that permits 10, the excess was refused as `ledger_timeout` instead of getting 503 `overloaded`.
 

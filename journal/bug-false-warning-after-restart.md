@@ -1,6 +1,6 @@
 # Each restart warned of malformed or unauthenticated datagrams
 
-Row 58 of the known bugs; a model saw it in the runs on separate machines.
+A model saw it in the runs on separate machines.
 
 **Cause.** Until the handshake ends, a peer's datagrams belong to the session of the previous process, and fail authentication.
 

@@ -1,4 +1,4 @@
-# foreign_node_stops_scanner
+# A reply from another chain stopped the block scanner
 
 **Found by** an independent tester (a model). One `getLatestBlockhash` reply from another cluster stopped the scanner. By a review, it could
 also raise the retention floor for good.

@@ -1,4 +1,4 @@
-# Forks of Solana refuse intents (row 42, open)
+# Forks of Solana refuse intents (open)
 
 **Found by** `run_forks.py`. Under Tower, with an isolated validator every 8 s, 0.7% of the intents were refused and up to 9% got only 503s ([figures](solana-faults.md#five-validators-with-forks)).
 

@@ -1,4 +1,4 @@
-# stale_pin_after_network_outage, stale_default_pin_uses_up_id
+# A frozen default pin used up ids
 
 **Found by** an independent tester (a model). An ingress without the ledger gave requests a frozen default pin, and their ids were used up instead of getting 503 `stale_feed`.
 

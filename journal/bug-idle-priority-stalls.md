@@ -1,6 +1,6 @@
 # Background threads could stall for over a second while they held a lock
 
-Row 49 of the known bugs, which a model's review found by reading.
+A model's review found it by reading.
 
 **How it shows.** Beside one busy thread on its CPU, a test process under `SCHED_IDLE` got 0.3% of that CPU and stalled for up to 1,392 ms (one run of 3 s, on a loaded
 machine). A pinned executor ran its store, block scanner, repairs and catch-up server so, and they take locks that the shards need. No miss was traced to it.

@@ -1,4 +1,4 @@
-# invalid_window_in_doubt
+# An invalid window left a call in doubt
 
 **Found by** an independent tester (a model). In Python, `window_ms=0` ended with `InDoubtError` after 60 s. In all SDKs, so did any 400 or
 403 whose backup was dropped or lost.

@@ -15,7 +15,7 @@ Only the ledger can end these, and its one limit is the blockhash's age, which c
 agrees on its result (`backward_step_of_two_clocks_among_three_executors_extends_no_deadline`). The cost: if all clocks were ahead and only two of three reachable ones are
 corrected, cluster time stays ahead until the third is. A slew moves the monotonic clock too, so it leaves no such trace.
 
-**The queue that grows after the send (row 8).** A ping is a round trip old, but a shard knows at once how many copies it has in flight. On a congested link, a copy now also needs twice the time in which
+**The queue that grows after the send.** A ping is a round trip old, but a shard knows at once how many copies it has in flight. On a congested link, a copy now also needs twice the time in which
 the recent rate of receipts drains those. In the simulator, with a link of 60,000 copies/s at a scale of 0.25 and two seeds, these landings were late among about 60,000:
 
 | surge | before | while congested (kept) | also above a queue of 5 ms |
@@ -26,9 +26,9 @@ the recent rate of receipts drains those. In the simulator, with a link of 60,00
 Eight seeds of the first surge had at most 15 late landings. The last variant was dropped: by calculation, jitter would then hold the start of a burst on a long, idle link. Separate machines were not measured.
 The test is `surge_of_over_three_times_the_ledger_links_rate_lands_almost_nothing_late`.
 
-**The stall inside the send call (row 9).** `SO_TXTIME` would move the check to the device's queue, but needs the `etf` queueing discipline, which the test machine's kernel lacks. It would still
+**The stall inside the send call.** `SO_TXTIME` would move the check to the device's queue, but needs the `etf` queueing discipline, which the test machine's kernel lacks. It would still
 leave a stall between that queue and the device. A deadline in the datagram would let the simulated ledger drop late copies, but no real ledger does, and the checker would no longer see them.
 
-**The untraced violations (row 10).** Those runs kept no kind, intent or history, so they cannot be traced. [The later experiments](stalled-threads.md) produced violations only with stalls inside the send call, all of them `late_send`.
+**The untraced violations.** Those runs kept no kind, intent or history, so they cannot be traced. [The later experiments](stalled-threads.md) produced violations only with stalls inside the send call, all of them `late_send`.
 
 **Tests.** `known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late` and `known_issue_two_clocks_that_are_wrong_from_the_start_extend_a_deadline`.

@@ -1,6 +1,6 @@
 # With slow syncs the log fell behind the peak rate
 
-Rows 61 and C1 of the known bugs. A model's random workload showed it; [soak-causes.md](soak-causes.md) has the search, and [fault-workloads.md](fault-workloads.md) the figures.
+A model's random workload showed it; [soak-causes.md](soak-causes.md) has the search, and [fault-workloads.md](fault-workloads.md) the figures.
 
 **How it showed.** With syncs 60 ms slower, 414,000 to 505,000 of 600,000 triggers missed (`workloads/all-disks-slow.toml`).
 

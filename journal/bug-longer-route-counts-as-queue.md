@@ -1,4 +1,4 @@
-# A longer route to the simulated ledger counted as a queue (row 40)
+# A longer route to the simulated ledger counted as a queue
 
 **Found by** a benchmark on separate machines, which refused two intents that would have landed.
 

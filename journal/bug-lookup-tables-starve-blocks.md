@@ -1,4 +1,4 @@
-# lookup_tables_starve_blocks and deactivated_table_refuses_intent
+# New and deactivated lookup tables caused refusals
 
 **Found by** an independent tester (a model). At ten new tables per second, 15 to 20% of the intents were refused. An intent through a table that had just been
 deactivated was refused if only its ingress had read the table before.

@@ -1,4 +1,4 @@
-# Replacing disks lost the tokens of landings (row 20)
+# Replacing disks lost the tokens of landings
 
 **Found by:** the audit, which a model wrote. In one run 240 of 21,449 landings lost their token.
 
@@ -13,7 +13,7 @@ fix skipped a paused peer, which a tester (a model) showed as `paused_source_los
 **Tests:** `replacing_every_voter_keeps_the_details_of_a_landing`, `repair_keeps_the_details_of_a_landing`,
 `refill_waits_for_the_details_that_only_a_paused_source_has`.
 
-## An overlooked landing was missing from the outcome stream (rows 23 and 66)
+## An overlooked landing was missing from the outcome stream
 
 A landing that an executor's node omitted, or whose fee payer it did not watch, reached its store only when a client asked for the id.
 
@@ -40,7 +40,7 @@ comparison was not the cause: no key was copied, and only the random draws had s
 
 **Test:** `restart_directly_after_an_omission_compares_its_range`.
 
-## A landing from the block alone passed every token filter and outlasted the retention (rows 23 and 53)
+## A landing from the block alone passed every token filter and outlasted the retention
 
 It has no token and no pin. Asking the peers first would put a round trip before the followed slot, on which refusals wait, and a cut-off executor has nobody to ask.
 

@@ -1,6 +1,6 @@
 # Cold starts that wait after three disks were lost, damaged or down (open)
 
-**Rows 3 and 4,** and `known_cold_start_limits --case log-gap`. **Found by:** a review by a model, and shown by an independent tester (a model).
+**Found by:** a review by a model, and shown by an independent tester (a model).
 The false cases are fixed: [an unmounted volume](bug-unmounted-volume.md), [the start of a log](bug-log-start-damage.md) and [a `chown`](bug-chown-counts-as-move.md).
 
 **Claim.** Let each of A, B and C be down, or have a disk whose bytes are the same whether or not it once held a refusal. Then no rule both starts the cluster and keeps promise 4.

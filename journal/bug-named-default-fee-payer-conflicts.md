@@ -1,4 +1,4 @@
-# named_default_fee_payer_conflicts
+# Naming the default fee payer gave a conflict
 
 **Found by** an independent tester (a model). A resend that named the fee payer that had run by default got `conflict: true`, on which a bot pays again.
 

@@ -1,4 +1,4 @@
-# Narrow links with deep buffers used up ids (row 37)
+# Narrow links with deep buffers used up ids
 
 **Found by** the simulator. With capped uplinks and buffers of 500 ms, up to two thirds of the triggers were refused, and none was rejected.
 

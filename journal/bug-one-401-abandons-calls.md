@@ -1,4 +1,4 @@
-# one_401_abandons_calls
+# One executor's 401 ended all open calls
 
 **Found by** an independent tester (a model). While one executor lacked a bot's token, a reset of the other streams ended all open calls.
 

@@ -1,4 +1,4 @@
-# one_node_outage_rejects_all and one_node_ahead_stops_cluster
+# One Solana node's outage rejected every intent
 
 **Found by** an independent tester (a model). With slow providers or an empty default fee payer, the outage of one node made all five executors answer 503.
 One reply with a height that was 10 too high did the same until that executor was killed.

@@ -1,4 +1,4 @@
-# A one-way cut keeps a recovery from ending (open)
+# A one-way cut kept a recovery from ending
 
 **Found by** independent testers (models), as `one_way_cut_blocks_restart` and `lossy_peers_block_restart`. A restarts, and all or nearly all packets into B and C are then lost. Nothing landed, although A, D and E were
 intact and connected. It showed in 4 of 4 clusters with a suspicion timeout of 2 s, and in 1 of 10 with the default.

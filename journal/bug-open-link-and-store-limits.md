@@ -1,6 +1,6 @@
 # Limits of the links and the store that stay open
 
-Rows 37, 40, 46 and 50 of the known bugs, which a model collected from the journal. None loses data or gives a wrong answer; each can miss triggers or the p99.
+A model collected these from the journal. None loses data or gives a wrong answer; each can miss triggers or the p99.
 
 | Limit | Why it stays | Expected failure |
 | --- | --- | --- |

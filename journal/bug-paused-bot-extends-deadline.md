@@ -1,4 +1,4 @@
-# paused_bot_extends_deadline, old_stamp_outlives_step_history
+# A pause of the bot extended a deadline
 
 **Found by** an independent tester (a model), in the fix of [clock_step_extends_deadline](bug-clock-step-extends-deadline.md).
 

@@ -1,4 +1,4 @@
-# paused_virtual_machine, short_pause_sends_late
+# A paused virtual machine sent late
 
 **Found by** an independent tester (a model). After a pause that its clocks did not count, an executor sent transactions 700 ms past their deadline, and they landed.
 

@@ -1,4 +1,4 @@
-# python_never_reconnects, python_cancellation_leak, python_tls_reconnect_delay
+# The Python SDK never reconnected
 
 **Found by** an independent tester (a model). On Python 3.11.2 the SDK never reconnected after an outage. On any version, a reconnect in
 `subscribe_outcomes` turned the bot's own `asyncio.timeout` into `CancelledError`. With TLS, a dead connection was replaced after 32 s.

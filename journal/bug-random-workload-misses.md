@@ -1,4 +1,4 @@
-# The misses of the random workloads (C7)
+# The misses of the random workloads
 
 **Found by** the random workloads. Their first 380 s ran once each on 7eb1caa, at 40,000/s on a quiet machine with 32 vCPUs. Each has 15.2 million intents, and none had a violation.
 

@@ -1,4 +1,4 @@
-# rebalance_stops_early, rebalance_of_eight_too_large
+# A rebalance stopped early, or was too large
 
 **Found by** an independent tester (a model).
 

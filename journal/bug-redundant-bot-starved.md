@@ -1,4 +1,4 @@
-# redundant_bot_starved
+# A lagging redundant bot starved the healthy one
 
 **Found by** an independent tester (a model). A bot with a lagging node used up one id per slot, and a healthy bot that started later never caught up.
 

@@ -1,4 +1,4 @@
-# rejected_after_revocation
+# Landed intents were reported as rejected after a revocation
 
 **Found by** an independent tester (a model). After a token's revocation, the Python SDK raised `RejectedError` for intents that had landed.
 

@@ -1,6 +1,6 @@
 # A replaced disk lost its alarms and the names of revoked tokens
 
-Row 54 of the known bugs; the documents admitted it, and a model's review listed it.
+The documents admitted it, and a model's review listed it.
 
 **Cause.** A recovery copies only the protocol's state.
 

@@ -11,7 +11,7 @@ without one, exactly as an empty disk does. A stop that an operator gives during
 
 **Rejected:** numbering the commands and letting the highest win. A resume that reaches one executor would then lift the stop of the other four at their restarts.
 
-## A missed resume stopped all five at the next cold start (row 19)
+## A missed resume stopped all five at the next cold start
 
 A lone stop cannot be ignored, because after two rollbacks it may be all that is left of a majority's.
 

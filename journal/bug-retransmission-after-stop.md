@@ -1,4 +1,4 @@
-# retransmission_after_stop
+# A transport retransmitted after the emergency stop
 
 **Found by** an independent tester (a model). After a loss of packets, QUIC retransmitted a transaction up to 915 ms after a confirmed stop, and it landed.
 

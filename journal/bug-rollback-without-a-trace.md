@@ -50,7 +50,7 @@ From u on, A, D and E have the same state, clocks and messages in both runs. The
 
 The same holds for a stop. It does not hold for `restic` or an erased write, which leave the inode of `location` or its content: [that fix](bug-refusal-precedes-renewal.md) covers them across a reboot.
 
-Each way around the proof breaks a promise of the brief in a run without any rollback, so none was built. The schedules are in the simulator's `bare_quorum.rs`, and have two executors down.
+Each way around the proof breaks a promise in a run without any rollback, so none was built. The schedules are in the simulator's `bare_quorum.rs`, and have two executors down.
 
 | Defense | Broken promise | Schedule |
 | --- | --- | --- |

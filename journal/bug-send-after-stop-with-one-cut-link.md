@@ -10,7 +10,7 @@ takes effect before it waits for the lock of an earlier change, and before it is
 
 **Tests:** `executor_with_cut_links_learns_of_the_stop_from_its_other_peers`, `stop_takes_effect_while_an_earlier_change_waits_for_the_disk`.
 
-## An executor that was cut off or paused sent too (row 18)
+## An executor that was cut off or paused sent too
 
 It held a certificate and heard nobody, which looks the same whether the others have stopped or crashed.
 

@@ -1,4 +1,4 @@
-# shared_fallback_refuses_landing and short_trail_ignores_fallback
+# A shared fallback node refused landed intents
 
 **Found by** an independent tester (a model). With five complete own nodes and one fallback that omitted landings, 20 of 20 landed
 intents were refused. Own nodes that trailed by 4 to 8 slots, or only in their confirmed block, never failed over.

@@ -1,4 +1,4 @@
-# short_memo_runs_out_of_compute (and row 55)
+# A short memo ran out of compute units
 
 **Found by** an independent tester (a model). A payment with a memo of 20 Korean characters landed and failed.
 

@@ -1,4 +1,4 @@
-# slewed_clock_shifts_deadline
+# A slewed clock shifted a bot's deadlines
 
 **Found by** an independent tester (a model). A bot's clock was 10 s off and slewed at chrony's 83,333 ppm. Up to 113 of 200 expired triggers landed if it was behind, and about 40% of fresh ones were refused if it was ahead.
 

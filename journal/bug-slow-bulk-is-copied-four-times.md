@@ -19,7 +19,7 @@ A refill of 80,000 outcomes through a shaped link, on a loaded machine:
 | 6 Mbit/s, two runs | 21.1 s, 21.2 s | 30.1 s, 29.1 s | 22.7 s, 22.5 s |
 | 4 Mbit/s, one run | 29.1 s | 42.7 s | 34.7 s |
 
-**A path that is slower than new outcomes arise (row 44)** was said to keep a recovery from ending. A source sends its store in two passes, each to an end that is fixed at its start, so a
+**A path that is slower than new outcomes arise** was said to keep a recovery from ending. A source sends its store in two passes, each to an end that is fixed at its start, so a
 copy is finite at any rate. At 1.5 Mbit/s under 2,000 intents per second, which need 2.1 Mbit/s, one refill ended after 43 s. Packet loss under CUBIC was not run, because this kernel lacks `netem`.
 
 **Tests:** `bulk_that_is_slow_from_every_source_is_replaced_only_a_few_times`, `bulk_is_replaced_unless_every_list_of_keys_is_slow_too`.

@@ -1,4 +1,4 @@
-# slow_name_lookup (the SDKs), typescript_close_does_not_exit, unbounded_timeout_crashes
+# A slow name server blocked the SDKs
 
 **Found by** independent testers (models).
 

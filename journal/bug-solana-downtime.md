@@ -1,4 +1,4 @@
-# solana_downtime: a cold start read every block of the downtime
+# A cold start on Solana read every block of the downtime
 
 **Found by** an independent tester (a model). After a first fix, three minutes of downtime still cost 22 s, and a day an estimated three hours.
 

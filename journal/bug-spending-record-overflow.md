@@ -1,4 +1,4 @@
-# spending_record_overflow, spending_counters_accumulate, new_mint_cap_starts_at_zero
+# The spending counters overflowed a log record
 
 **Found by** an independent tester (a model). About 5,500 spending counters ended all five executors, and again at every start. Separately, a
 mint's new cap ignored what the period had spent.

@@ -1,4 +1,4 @@
-# strategy_thread_panic_aborts
+# A panic on a strategy's own thread ended the executors
 
 **Found by** an independent tester (a model). A custom strategy that panicked on a thread of its own aborted all five executors.
 
@@ -9,7 +9,7 @@ every thread, so a thread that lacks its mark cannot die unnoticed there.
 
 **Test.** `test_dry_run_and_explain_have_the_values_of_a_refusal`, with the id `threaded`.
 
-## An endless loop or a stack overflow (row 16)
+## An endless loop or a stack overflow
 
 One such request stopped every executor. Neither unwinds, and Rust cannot end a thread.
 

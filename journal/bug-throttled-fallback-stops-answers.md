@@ -1,4 +1,4 @@
-# throttled_fallback_stops_answers
+# A throttled fallback node stopped the answers
 
 **Found by** an independent tester (a model). A fallback that answered 429 to everything stopped all five scanners after one error of each own node.
 

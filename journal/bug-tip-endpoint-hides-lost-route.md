@@ -1,4 +1,4 @@
-# tip_endpoint_hides_lost_route and node_without_get_health
+# An endpoint for tips hid the loss of all other routes
 
 **Found by** an independent tester (a model). With unreachable leaders and one endpoint for tips, `status` said `serving` and 30 of 30 intents were
 refused. Nodes without `getHealth` kept a cluster in `recovering` without a cause, and an endpoint that forbade the method counted as down.

@@ -1,4 +1,4 @@
-# token_fee_limits_split_bytes
+# Two tokens' fee limits gave different bytes
 
 **Found by** an independent tester (a model). On Solana, two tokens with different `max_fee_lamports` sent one id, and correct executors built different bytes for what
 they took for one request. With one executor down, every such intent was refused as `digest_mismatch`.

@@ -1,4 +1,4 @@
-# token_table_keeps_handovers, compute_budget_prefixes_ignored
+# A token inherited the cluster's handovers of control
 
 **Found by** an independent tester (a model). A token with `allowed_control_instructions = {}` could still assign the fee payer to a foreign
 program. An `allowed_instructions` entry for the Compute Budget program had no effect.

@@ -1,4 +1,4 @@
-# treasury_bot_needs_first_executor
+# The treasury bot needed the first executor
 
 **Found by** an independent tester (a model). While the first executor was down, the example landed every payment and then exited with 1, which is also its code for books that do not agree.
 

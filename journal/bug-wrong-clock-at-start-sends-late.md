@@ -1,4 +1,4 @@
-# wrong_clock_at_start_sends_late, wrong_clock_at_start_freezes_cap, slow_links_leave_clocks_unbounded, slow_executor_clock_shortens_window
+# A wrong clock at a start made peers send late
 
 **Found by** an independent tester (a model).
 

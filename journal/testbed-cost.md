@@ -72,7 +72,7 @@ The cost of a build with AVX-512, 12 us, is an estimate. No plan was timed again
 | Several receiving threads | One thread takes a fifth of a CPU. The limit was the link. | No |
 | Compressing the submissions | A relay that did so reached 115,000/s. The executors would pay for it. | No |
 
-Neither option has run on separate machines yet; [the next runs](separate-machines.md#the-next-runs) use the receivers. The body writer compresses four chunks at once, and copies nothing when it keeps no bodies. A benchmark's ledger writes 185 bytes of log per intent, and the
+Neither option has run on separate machines yet; [the next runs](separate-machines.md#the-runs-for-groups) use the receivers. The body writer compresses four chunks at once, and copies nothing when it keeps no bodies. A benchmark's ledger writes 185 bytes of log per intent, and the
 zeros before them, so the disk is no limit: 74 MB/s at 200,000/s.
 
 ## The checker
