@@ -1,6 +1,6 @@
-# A repair from a replica without the request raises a false alarm
+# A repair from a replica without the request raised a false alarm
 
-**Open.** Simulator seed 2027132905, with three executors, violates `NoFalseAlarm` on 00bedcca. The states below were printed from the three stores at each disk fault.
+Simulator seed 2027132905, with three executors, violated `NoFalseAlarm` on 00bedcca. The states below were printed from the three stores at each disk fault.
 
 | Time | Event | Executors with the action hash |
 | --- | --- | --- |
@@ -13,21 +13,40 @@
 | By 4,194 ms | 1 has a repaired record without the request. All three later report a foreign landing. | None |
 
 **Cause.** A replica that comes from the block alone repairs a record, but cannot restore its request. The audit assumes that a voter's outcome has the action hash, and so counts the repaired
-record as evidence that its executor has not voted. `forget_votes` notes the repair, but only the attribution reads that, and not the alarm's rule.
+record as evidence that its executor has not voted. `forget_votes` notes the repair, but only the attribution read that, and not the alarm's rule.
 
 **Wrong guess.** The two rollbacks of the voters looked like the limit "every voter of a landing loses its disk". But each start copied the request, and only one disk counted as lost at a time.
 The wipes that reached a disk came after the loss.
 
-**It is within the fault model as written,** which asks for one intact copy of each damaged outcome: 2 had one. The simulator's `has_synced_copy` already refuses a provisional replica as the copy of a final
-outcome, but accepts one without an action hash as the copy of a provisional outcome with it.
+**It is within the fault model,** which asks for one intact copy of each damaged outcome: 2 had one.
 
-**Test.** `known_issue_repair_from_a_replica_without_the_request_raises_an_alarm` has five executors. Two voters lose their disks, and the third one's record is damaged. Without that damage there is no alarm.
+## Options
 
-**Options, none built.**
-
-| Option | Drawback |
+| Option | Result |
 | --- | --- |
-| The fault model and `has_synced_copy` require an intact copy *with the request*. | It narrows a promise, and changes no behaviour. |
-| No alarm if an executor has repaired the record from a provisional replica. | A damaged record then hides a real theft, and the mark would have to survive a restart. |
-| The repair reads the outcome from the executor's own log, as it does after a start. | It helps only while the log still has the record. |
+| The fault model requires an intact copy *with the request*. | It narrows a promise, and changes no behaviour. |
+| No alarm if any executor has repaired the record. | One damaged record would hide a theft. |
 | The audit copies the action hash to every replica sooner. | It shortens the window without closing it. |
+| The landing stays provisional for good. | It needs no new field, but every stream with a token filter would wait at it for ever. |
+| The repair reads the own log, and otherwise marks the record. The mark suppresses the alarm only if a whole quorum can have lost its evidence. | Chosen. |
+
+## Rules
+
+1. A repair from a provisional replica searches the executor's own log and unfinished intents for its vote and outcome. The log has the last two to three seconds. Only a start read it before, and a peer's replica could come first.
+2. If that shows neither the own vote nor that this process cast none, the record names the executor in `unknown_voters`. The mark is in the record, so it survives a restart, and travels with each copy. It replaces `forget_votes`.
+3. A *witness* has run since before the earliest possible pin, and is no unknown voter. With a mark, the alarm needs a witness in every quorum. So does a token that no certificate names: the attribution assumed too that
+   one voter's record is intact, and could have taken a rival's token.
+4. Otherwise the landing becomes final with `has_lost_request`, after two consecutive rounds with every peer. One round does not suffice, because the request can move to a peer that has already replied. An export with such a row exits with 3.
+
+## The thefts that no longer raise the alarm
+
+Those with an unknown voter U, and a quorum Q without a witness. Each member of Q has lost its record, or has started since the pin. If Q includes no unknown voter, exchange a member for U. Take a second run in which Q certifies the same
+bytes while the others are cut off, the restarted members of Q are rolled back to before their votes, and the others' records are damaged as in the first. At most two disks are lost, so it is within the fault model, and every
+disk and every surviving message is equal in both runs. An alarm in the first is a false one in the second. An executor that is silent counts as restarted, so the alarm after 30 s follows the same rule.
+Such a theft is still visible: every export of its period exits with 3 and names the key.
+
+## Checks
+
+`repaired_votes.rs` has the scenarios, with a real theft among them, and `verdict.rs` the table of verdicts. The mutations are `repair-not-marked`, `repair-ignores-own-log` and `repair-hides-theft`.
+Random seeds now also damage a final outcome whose only other copy is provisional, which the simulator had excluded. `ExactExports` passes over a row with `has_lost_request`, whose export does not exit with 0, and fails if
+an executor still has that landing's certificate. No test covers the second round of rule 4.

@@ -659,6 +659,9 @@ components:
         is_provisional:
           description: The executor knows this landing only from its block so far, so its token, id, label and strategy are null.
           type: boolean
+        has_lost_request:
+          description: No executor has this landing's request any more, so its token stays null, and its id, label and strategy may.
+          type: boolean
         has_failed:
           description: The ledger executed the transaction with an error. It paid its fee, and the id is used up.
           type: boolean

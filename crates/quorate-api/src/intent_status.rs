@@ -187,6 +187,7 @@ impl proto::StoredOutcome {
             label: metadata.get_label().map(str::to_owned),
             strategy: metadata.get_strategy().map(str::to_owned),
             is_provisional: outcome.is_provisional,
+            has_lost_request: outcome.has_lost_request(),
             has_failed: error.is_some(),
             execution_error: error.map(|error| error.to_string()),
             fee_lamports,

@@ -1,5 +1,7 @@
 //! Opens the log and the outcome store, and decides what they have lost.
 
+use std::collections::BTreeSet;
+
 use anyhow::Context;
 use quorate_recovery::{Replay, assess_disk_damage, replay_log};
 use quorate_scheduling::{Placement, start_threads};
@@ -7,6 +9,7 @@ use quorate_storage::{
     DataDirectory, DirectoryState, Log, LogListener, OutcomeStore, RecordBatch, StorageError, StoreFingerprint,
     StoreOptions, salvage_log,
 };
+use quorate_types::IntentKey;
 use quorate_wire::LogRecord;
 
 use crate::fingerprint::{
@@ -104,6 +107,24 @@ fn open_log(directory: &DataDirectory, listener: &(impl LogListener + Clone + Sy
     let fingerprints = discarded_fingerprint.into_iter().chain(kept_fingerprints).collect();
     directory.begin_log_replacement()?;
     Ok(OpenedLog { log: open()?.0, records, gap_index: Some(gap_index), fingerprints })
+}
+
+/// Returns the intact records of the intents with `keys` from the files of a log that may be open, oldest first.
+pub fn read_log_records(directory: &DataDirectory, keys: &BTreeSet<IntentKey>) -> Vec<LogRecord> {
+    // A truncation can remove a segment before it is opened, so a failed read is repeated once.
+    let salvaged = salvage_log(directory).or_else(|_| salvage_log(directory)).unwrap_or_else(|error| {
+        tracing::warn!("a repair cannot read the log: {error}");
+        Default::default()
+    });
+    let (mut selected, mut records) = (Vec::new(), Vec::new());
+    for bytes in
+        [&salvaged.discarded, &salvaged.before_gap, &salvaged.after_gap].into_iter().flat_map(RecordBatch::iter)
+    {
+        // A fingerprint does not decode, and belongs to no intent.
+        _ = crate::log_codec::decode_records(bytes, &mut records);
+        selected.extend(records.drain(..).filter(|record| record.get_key().is_some_and(|key| keys.contains(&key))));
+    }
+    selected
 }
 
 fn decode_records(batch: &RecordBatch) -> anyhow::Result<Vec<LogRecord>> {

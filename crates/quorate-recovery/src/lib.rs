@@ -14,6 +14,7 @@ mod history;
 mod history_gap;
 mod host;
 mod logged_requests;
+mod own_votes;
 mod repair;
 mod replay;
 mod state;

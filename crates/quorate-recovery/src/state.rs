@@ -91,11 +91,6 @@ impl RecoveryState {
         *self.first_witnessed_pin.lock() = Some(slot);
     }
 
-    /// Reports that a peer's replica is about to replace the record that showed this executor's vote on `pinned_slot`.
-    pub(crate) fn forget_votes(&self, pinned_slot: Slot) {
-        self.first_witnessed_pin.lock().iter_mut().for_each(|slot| *slot = (pinned_slot + 1).max(*slot));
-    }
-
     pub(crate) fn get_first_witnessed_pin(&self) -> Slot {
         self.first_witnessed_pin.lock().unwrap_or(Slot::MAX)
     }

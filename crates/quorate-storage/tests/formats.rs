@@ -34,7 +34,9 @@ fn every_field_of_an_outcome_round_trips() {
     outcome.details.execution =
         Execution { error: Some(ExecutionError::UNKNOWN), fee_lamports: Some(5000), solana_slot: Some(1 << 30) };
     let refusal = Outcome::from_refusal(outcome.key, RefusalReason::Stopped, BlockTime { slot: 1 << 40, time_ms: 7 });
-    for outcome in [outcome, refusal] {
+    let mut repaired = Outcome { is_provisional: true, ..outcome.clone() };
+    repaired.details.unknown_voters = quorate_types::ExecutorSet(0b101);
+    for outcome in [outcome, refusal, repaired] {
         assert_eq!(decode_record(&encode_record(&outcome, 9), 9), Some(outcome));
     }
 }

@@ -52,6 +52,9 @@ pub struct OutcomeDetails {
     pub charge: Option<Charge>,
     /// Only a provisional landing has one. It is a vote for the request of `token`.
     pub vote: Option<LastVote>,
+    /// The executors whose records of this provisional landing a repair has replaced, so that they show no evidence of a vote.
+    /// A final landing has them only if it [has lost its request](Outcome::has_lost_request).
+    pub unknown_voters: ExecutorSet,
 }
 
 /// The last vote of one executor on an intent. Those of several show which request can have had a certificate.
@@ -159,13 +162,24 @@ impl Outcome {
             && fill_field(&mut details.token, &other_details.token)
                 | fill_field(&mut details.metadata, &other_details.metadata)
                 | fill_field(&mut details.charge, &other_details.charge);
+        let old_unknown_voters = details.unknown_voters;
+        details.unknown_voters = match (self.is_provisional, other.is_provisional) {
+            (true, true) => old_unknown_voters | other_details.unknown_voters,
+            (true, false) => other_details.unknown_voters,
+            (false, _) => old_unknown_voters,
+        };
         self.is_provisional &= other.is_provisional;
-        (is_replaced || has_new_action || has_new_request)
+        (is_replaced || has_new_action || has_new_request || details.unknown_voters != old_unknown_voters)
             | fill_field(&mut self.voters, &other.voters)
             | fill_field(&mut details.fee_payer, &other_details.fee_payer)
             | fill_field(&mut details.execution.error, &other_details.execution.error)
             | fill_field(&mut details.execution.fee_lamports, &other_details.execution.fee_lamports)
             | fill_field(&mut details.execution.solana_slot, &other_details.execution.solana_slot)
+    }
+
+    /// Returns whether this final landing lacks its token because a quorum may have lost the evidence of its certificate.
+    pub fn has_lost_request(&self) -> bool {
+        !self.is_provisional && !self.details.unknown_voters.is_empty()
     }
 
     /// Returns the token, unless the outcome is provisional.

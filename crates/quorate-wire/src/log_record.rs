@@ -1,7 +1,7 @@
 //! The records of an executor's log.
 
 use quorate_rules::{Record, RefusalState};
-use quorate_types::Outcome;
+use quorate_types::{IntentKey, Outcome};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -29,6 +29,15 @@ pub enum LogRecord {
 }
 
 impl LogRecord {
+    /// Returns the key of the intent, if the record belongs to one.
+    pub fn get_key(&self) -> Option<IntentKey> {
+        match self {
+            Self::Intent { terms, .. } => Some(terms.key),
+            Self::Outcome(outcome) => Some(outcome.key),
+            Self::PersistentState(_) | Self::Spending(_) => None,
+        }
+    }
+
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Outcome(outcome) if outcome.get_signature().is_none())
     }

@@ -26,7 +26,7 @@ pub struct ExportSample {
 }
 
 impl History {
-    /// An export waits for a damaged record and for a provisional landing, so only their keys count.
+    /// An export waits for a damaged record and for a provisional landing, and reports a lost request, so only their keys count.
     pub(crate) fn record_export(
         &mut self,
         executor: ExecutorIndex,
@@ -43,7 +43,17 @@ impl History {
         let damaged_keys = store.damaged.keys().map(|&index| store.outcomes[index].key);
         let keys = intact.iter().map(|outcome| outcome.key).chain(damaged_keys).collect();
         self.export_samples.push(ExportSample { executor, checkpoint_slot, retention_watermark, doubtful_slots, keys });
-        for outcome in intact.into_iter().filter(|outcome| outcome.slot < checkpoint_slot && !outcome.is_provisional) {
+        for outcome in &intact {
+            let intent = self.get_intent_mut(outcome.key);
+            for (holders, is_holder) in [
+                (&mut intent.certificate_holders, !outcome.voters.is_empty()),
+                (&mut intent.lost_request_holders, outcome.has_lost_request()),
+            ] {
+                if is_holder { holders.insert(executor) } else { holders.remove(executor) }
+            }
+        }
+        let is_exact = |outcome: &Outcome| !outcome.is_provisional && !outcome.has_lost_request();
+        for outcome in intact.into_iter().filter(|outcome| outcome.slot < checkpoint_slot && is_exact(outcome)) {
             let row = Outcome { voters: ExecutorSet::EMPTY, ..outcome };
             let intent = self.get_intent_mut(row.key);
             // An export reports a period that the retention has reached.
@@ -60,6 +70,12 @@ impl History {
 }
 
 pub(crate) fn check_exports(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    let IntentHistory { certificate_holders, lost_request_holders, .. } = intent;
+    if !lost_request_holders.is_empty() && !certificate_holders.is_empty() {
+        return Err(format!(
+            "executors={lost_request_holders:?} lack the request of executors={certificate_holders:?}"
+        ));
+    }
     // No export shows the charge, which each executor computes under its own document.
     let to_exported = |(_, row): &(_, Outcome)| {
         let mut row = row.clone();

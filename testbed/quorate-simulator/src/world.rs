@@ -290,6 +290,20 @@ impl World {
         self.clients.start_call(&mut self.environment, trigger, by_distance[0], default_slot)
     }
 
+    /// Lands a transaction with the intent address of `key` that no executor has built, as a thief of the fee payer's key can.
+    pub fn land_foreign_transaction(&mut self, key: IntentKey) {
+        let (now_us, ledger) = (self.environment.now_us, &mut self.environment.history.ledger);
+        let transaction = crate::transaction::Transaction {
+            key,
+            pinned_slot: ledger.get_newest_slot(now_us),
+            action_number: crate::ActionKind::Instructions as u8,
+            compute_unit_price: 0,
+            is_price_wrong: false,
+            build_defect: 0,
+        };
+        ledger.receive_transaction(now_us, transaction);
+    }
+
     /// Copies every executor's disk, and returns the index of the snapshot.
     pub fn take_snapshot(&mut self) -> usize {
         for machine in 0..self.environment.clusters.len() {

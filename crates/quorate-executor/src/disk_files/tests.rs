@@ -317,3 +317,17 @@ fn any_mixture_or_damage_gives_whole_data_or_a_recorded_loss() {
     }
     assert!(complete_count > 0);
 }
+
+#[test]
+fn open_log_is_searched_for_the_records_of_an_intent() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, DiskFiles { log, fingerprints, .. }, _) = start_files(root.path()).unwrap();
+    let mut records = Vec::from_iter((0..3).map(|index| LogRecord::Outcome(create_outcome(index))));
+    records.push(LogRecord::PersistentState(Box::new(PersistentState::from_init())));
+    let mut batch = RecordBatch::new();
+    fingerprints.encode_records(&records, &mut batch);
+    log.append_mirrored(&batch);
+    log.sync().unwrap();
+    let keys = BTreeSet::from([1, 7].map(|index| create_outcome(index).key));
+    assert_eq!(read_log_records(&directory, &keys), records[1..2]);
+}

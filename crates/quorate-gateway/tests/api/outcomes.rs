@@ -46,6 +46,16 @@ async fn pages_resume_without_gaps_and_a_replaced_store_rejects_every_cursor() {
 }
 
 #[tokio::test]
+async fn landing_that_has_lost_its_request_is_marked() {
+    let fixture = Fixture::start();
+    let [intact, mut lost] = [1, 2].map(|byte| create_outcome(IntentKey([byte; 16])));
+    lost.details.unknown_voters.insert(1);
+    fixture.engine.add_outcomes([intact, lost]);
+    let (_, page) = fixture.get("/v1/outcomes?wait_ms=0").await;
+    assert_eq!(list_values(&page, "has_lost_request"), [false, true]);
+}
+
+#[tokio::test]
 async fn outcomes_are_filtered_and_keep_the_name_of_a_revoked_token() {
     let mut fixture = Fixture::start();
     fixture.issue_token("bot", &[Scope::Submit], 1);

@@ -32,6 +32,8 @@ struct PendingLanding {
     /// When a quorum first held it without an action hash.
     suspected_us: Option<u64>,
     has_raised_alarm: bool,
+    /// The last round has found no request. It may have moved to a peer that had already replied, so a second round checks that.
+    was_request_lost: bool,
 }
 
 struct Auditor<'a, H, C> {
@@ -82,6 +84,7 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
                 retry_interval_us: ROUND_INTERVAL_US,
                 suspected_us: None,
                 has_raised_alarm: false,
+                was_request_lost: false,
             };
             self.queue.insert((now_us + (index / MAX_ROUND_COUNT) as u64, key), landing);
         }
@@ -115,7 +118,8 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
                 replies.push(reply);
             }
         }
-        let rules = VerdictRules { quorums: &cluster.quorums, peer_count: cluster.peers.len() };
+        let lifetime_slots = cluster.settings.lifetime_slots;
+        let rules = VerdictRules { quorums: &cluster.quorums, peer_count: cluster.peers.len(), lifetime_slots };
         let (now_us, mut changed, mut foreign_keys) = (host.get_driver().get_monotonic_us(), Vec::new(), Vec::new());
         // A voter that has dropped a landing and copied it again no longer has its vote.
         let own_watermark = host.get_recovery_state().start_watermark.lock().unwrap_or(0);
@@ -124,9 +128,11 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
             let hash = H::Driver::hash_key(landing.key);
             let evidence = Vec::from_iter(replies.iter().map(|reply| reply.to_evidence(stored, hash)));
             let own_pin = (cluster.get_own_index(), host.get_recovery_state().get_first_witnessed_pin());
-            let witnessed_pins = replies.iter().map(|reply| (reply.peer, reply.first_witnessed_pin)).chain([own_pin]);
+            let settled =
+                replies.iter().zip(&evidence).filter(|(_, evidence)| !matches!(evidence, Evidence::Unsettled));
+            let witnessed_pins = settled.map(|(reply, _)| (reply.peer, reply.first_witnessed_pin)).chain([own_pin]);
             let find_witnesses =
-                |pin| witnessed_pins.filter(|&(_, first)| first <= pin).map(|(index, _)| index).collect();
+                |pin| witnessed_pins.clone().filter(|&(_, first)| first <= pin).map(|(index, _)| index).collect();
             let verdict = rules.decide_verdict(stored, &evidence, find_witnesses, &mut landing.suspected_us, now_us);
             if matches!(verdict, Verdict::Suspected | Verdict::Foreign(_))
                 && stored.slot >= min_alarm_slot
@@ -134,9 +140,15 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
             {
                 foreign_keys.push(landing.key);
             }
-            if let Verdict::Provisional(outcome) | Verdict::Final(outcome) | Verdict::Foreign(outcome) = verdict {
-                changed.extend((outcome != *stored).then_some(outcome));
-            }
+            let is_request_lost = matches!(verdict, Verdict::LostRequest(_));
+            let was_request_lost = std::mem::replace(&mut landing.was_request_lost, is_request_lost);
+            changed.extend(match verdict {
+                Verdict::Provisional(outcome) | Verdict::Final(outcome) | Verdict::Foreign(outcome) => {
+                    (outcome != *stored).then_some(outcome)
+                }
+                Verdict::LostRequest(outcome) => was_request_lost.then_some(outcome),
+                Verdict::Suspected => None,
+            });
         }
         if !foreign_keys.is_empty() {
             raise_alarm(&foreign_keys);

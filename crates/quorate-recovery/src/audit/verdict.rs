@@ -2,6 +2,9 @@
 //!
 //! One executor's missing messages are no evidence of a theft, because any fault can cause them. But a voter's outcome has
 //! the action's hash, and at least one voter's disk is intact. So a landing is foreign if no executor knows that hash.
+//!
+//! A repair can replace the record of that one voter. A landing with [unknown voters](OutcomeDetails::unknown_voters) is
+//! therefore foreign only if every quorum has a *witness*: an executor that has run since the pin, and still has its record.
 
 use quorate_rules::Quorums;
 use quorate_types::{ExecutorSet, Outcome, OutcomeDetails, Slot};
@@ -32,31 +35,39 @@ pub(super) enum Verdict {
     Final(Outcome),
     /// No executor has voted for the landing.
     Foreign(Outcome),
+    /// No replica shows a certificate, and a quorum may have lost the evidence of one.
+    LostRequest(Outcome),
 }
 
 pub(super) struct VerdictRules<'a> {
     pub quorums: &'a Quorums,
     pub peer_count: usize,
+    /// No pin is further before its landing.
+    pub lifetime_slots: u64,
 }
 
 /// Returns whether `replica` ends an audit. Each executor reaches its own verdict on a foreign landing.
 pub(super) fn is_conclusive(replica: &Outcome) -> bool {
-    !replica.is_provisional && (replica.action_hash.is_some() || replica.is_slot_bound || replica.is_migrated)
+    !replica.is_provisional
+        && !replica.has_lost_request()
+        && (replica.action_hash.is_some() || replica.is_slot_bound || replica.is_migrated)
 }
 
 impl VerdictRules<'_> {
     /// `evidence` has an element for each peer that has replied. `suspected_us` is when a quorum first held the landing
-    /// without an action hash. `find_witnesses` returns the executors whose replicas show all their votes on a pin.
+    /// without an action hash. `find_witnesses` returns the settled executors that have run since before a pin.
     pub fn decide_verdict(
         &self,
         stored: &Outcome,
         evidence: &[Evidence],
-        find_witnesses: impl FnOnce(Slot) -> ExecutorSet,
+        find_witnesses: impl Fn(Slot) -> ExecutorSet,
         suspected_us: &mut Option<u64>,
         now_us: u64,
     ) -> Verdict {
         let find_replica = |evidence: &Evidence<'_>| {
-            if let Evidence::Replica(replica) = *evidence { Some(replica.clone()) } else { None }
+            let Evidence::Replica(replica) = *evidence else { return None };
+            // A peer's verdict of a lost request must not replace a request that another replica has.
+            Some(Outcome { is_provisional: replica.is_provisional || replica.has_lost_request(), ..replica.clone() })
         };
         let replicas = Vec::from_iter([stored.clone()].into_iter().chain(evidence.iter().filter_map(find_replica)));
         if let Some(replica) = replicas.iter().find(|replica| is_conclusive(replica)) {
@@ -65,6 +76,11 @@ impl VerdictRules<'_> {
         let mut outcome = stored.clone();
         replicas.iter().for_each(|replica| _ = outcome.merge(replica));
         let is_final_elsewhere = !std::mem::replace(&mut outcome.is_provisional, false);
+        let unknown_voters = std::mem::take(&mut outcome.details.unknown_voters);
+        let find_witnesses = |pin| find_witnesses(pin) - unknown_voters;
+        let may_have_lost_certificate = |witnesses: ExecutorSet| {
+            !unknown_voters.is_empty() && self.quorums.iter().any(|quorum| (quorum & witnesses).is_empty())
+        };
         let dropped_count = evidence.iter().filter(|evidence| matches!(evidence, Evidence::Dropped)).count();
         // An executor that has not finished the intent may be a voter.
         let are_all_settled =
@@ -77,6 +93,14 @@ impl VerdictRules<'_> {
         if lacks_voter {
             if replicas.len() < self.quorums.get_size() || dropped_count > 0 {
                 return Verdict::Provisional(stored.clone());
+            }
+            if may_have_lost_certificate(find_witnesses(outcome.slot.saturating_sub(self.lifetime_slots))) {
+                outcome.details.unknown_voters = unknown_voters;
+                return if are_all_settled {
+                    Verdict::LostRequest(outcome)
+                } else {
+                    Verdict::Provisional(stored.clone())
+                };
             }
             if are_all_settled {
                 return Verdict::Foreign(outcome);
@@ -99,16 +123,24 @@ impl VerdictRules<'_> {
                 outcome.voters = voters;
                 (replica.details.clone(), replica.pinned_slot)
             }
-            _ if !is_complete => return Verdict::Provisional(Outcome { is_provisional: true, ..outcome }),
-            Attribution::Unrivaled(replica) if dropped_count == 0 => (replica.details.clone(), replica.pinned_slot),
+            _ if !is_complete => {
+                outcome.details.unknown_voters = unknown_voters;
+                return Verdict::Provisional(Outcome { is_provisional: true, ..outcome });
+            }
+            Attribution::Unrivaled(replica) if dropped_count == 0 && !may_have_lost_certificate(witnesses) => {
+                (replica.details.clone(), replica.pinned_slot)
+            }
             Attribution::Unrivaled(_) | Attribution::Ambiguous => {
+                if may_have_lost_certificate(witnesses) {
+                    outcome.details.unknown_voters = unknown_voters;
+                }
                 (OutcomeDetails { metadata: find_common_metadata(&replicas), ..OutcomeDetails::default() }, lowest_pin)
             }
         };
         let OutcomeDetails { token, metadata, charge, .. } = request;
         outcome.pinned_slot = pinned_slot.or(lowest_pin);
         outcome.details = OutcomeDetails { token, metadata, charge, vote: None, ..outcome.details };
-        Verdict::Final(outcome)
+        if outcome.has_lost_request() { Verdict::LostRequest(outcome) } else { Verdict::Final(outcome) }
     }
 }
 
@@ -120,7 +152,8 @@ mod tests {
 
     /// The outcome of a `b`lock's reader, a `c`ertificate's holder, or a peer that has found it `f`oreign. `x` and `y` are
     /// first votes for those tokens, `p` and `q` the same but excluding the last executor, and `Y` is a second vote. A `w`itness
-    /// is a block's reader that knows that it has not voted.
+    /// is a block's reader that knows that it has not voted, and an `r` is one whose record a repair has replaced. A peer has found
+    /// the request of an `n` to be lost.
     fn create_outcome((index, kind): (usize, char)) -> Outcome {
         let mut outcome = Outcome::from_landing(IntentKey([1; 16]), Signature([2; 64]), BlockTime::default());
         if let Some((_, name)) = "cxypqY".chars().zip("cxyxyy".chars()).find(|(other, _)| *other == kind) {
@@ -131,7 +164,8 @@ mod tests {
             outcome.details.vote =
                 (kind != 'c').then_some(LastVote { voter: index as u8, round: (kind == 'Y').into(), excluded });
         }
-        Outcome { is_provisional: !"cf".contains(kind), ..outcome }
+        outcome.details.unknown_voters = ExecutorSet::from_iter("rn".contains(kind).then_some(index));
+        Outcome { is_provisional: !"cfn".contains(kind), ..outcome }
     }
 
     /// The first of `kinds` is the stored outcome. A peer may also `l`ack it, have `d`ropped it, be `u`nsettled or `s`ilent.
@@ -145,12 +179,16 @@ mod tests {
             _ => Some(Evidence::Replica(outcome)),
         };
         let evidence = Vec::from_iter(kinds.chars().zip(&outcomes).skip(1).filter_map(to_evidence));
-        let (quorums, witnesses) = (Quorums::new(5), kinds.match_indices('w').map(|(index, _)| index).collect());
-        let (rules, mut suspected_us) = (VerdictRules { quorums: &quorums, peer_count: 4 }, None);
+        let (quorums, witnesses) = (Quorums::new(5), kinds.match_indices(['w', 'r']).map(|(index, _)| index).collect());
+        let (rules, mut suspected_us) = (VerdictRules { quorums: &quorums, peer_count: 4, lifetime_slots: 0 }, None);
         [5, 5 + PEER_TIMEOUT_US].map(|now_us| {
             match rules.decide_verdict(&outcomes[0], &evidence, |_| witnesses, &mut suspected_us, now_us) {
                 Verdict::Provisional(outcome) if outcome.is_provisional => "undecided".to_owned(),
                 Verdict::Suspected => "suspected".to_owned(),
+                Verdict::LostRequest(outcome) if outcome.has_lost_request() => "lost".to_owned(),
+                Verdict::Foreign(outcome) | Verdict::Final(outcome) if outcome.has_lost_request() => {
+                    panic!("outcome={outcome:?} has unknown voters")
+                }
                 Verdict::Foreign(outcome) if !outcome.is_provisional => "foreign".to_owned(),
                 Verdict::Final(outcome) if outcome.is_slot_bound => "expired".to_owned(),
                 Verdict::Final(outcome) if !outcome.is_provisional => {
@@ -183,6 +221,28 @@ mod tests {
     }
 
     #[test]
+    fn repaired_record_is_no_evidence_against_a_certificate() {
+        for (kinds, expected) in [
+            ("bbrww", ["lost"; 2]),
+            ("rrrww", ["lost"; 2]),
+            ("bbnww", ["lost"; 2]),
+            ("brwww", ["foreign"; 2]),
+            ("rrwww", ["foreign"; 2]),
+            ("bbrfw", ["foreign"; 2]),
+            ("rwwws", ["undecided", "suspected"]),
+            ("rwwss", ["undecided"; 2]),
+            ("bbrwu", ["undecided"; 2]),
+            ("bbrwc", ["c"; 2]),
+            ("xxxrn", ["x"; 2]),
+            ("xrwww", ["x"; 2]),
+            ("xbbbw", ["x"; 2]),
+            ("xbbrw", ["lost"; 2]),
+        ] {
+            assert_eq!(describe_verdicts(kinds), expected, "kinds={kinds}");
+        }
+    }
+
+    #[test]
     fn every_executor_takes_the_pin_of_the_certified_request_if_equal_bytes_have_two_pins() {
         let mut outcomes = Vec::from_iter("xxxxb".chars().enumerate().map(create_outcome));
         outcomes[0].pinned_slot = Some(0);
@@ -190,7 +250,7 @@ mod tests {
         for (index, stored) in outcomes.iter().enumerate() {
             let peers = outcomes.iter().enumerate().filter(|(other_index, _)| *other_index != index);
             let evidence = Vec::from_iter(peers.map(|(_, replica)| Evidence::Replica(replica)));
-            let rules = VerdictRules { quorums: &quorums, peer_count: 4 };
+            let rules = VerdictRules { quorums: &quorums, peer_count: 4, lifetime_slots: 0 };
             let verdict = rules.decide_verdict(stored, &evidence, |_| ExecutorSet::EMPTY, &mut None, 0);
             let Verdict::Final(decided) = verdict else { panic!("verdict={verdict:?}") };
             assert_eq!((decided.pinned_slot, decided.voters), (Some(1), (1..4).collect()), "index={index}");

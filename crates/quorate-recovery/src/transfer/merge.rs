@@ -4,9 +4,10 @@ use std::borrow::Cow;
 use std::io;
 
 use quorate_types::{ExecutorIndex, IntentKey, Outcome};
-use quorate_wire::{Clock, RequestSummary, Store, StoreRepair};
+use quorate_wire::{Clock, Store, StoreRepair};
 
 use crate::Host;
+use crate::own_votes::restore_own_votes;
 
 /// The shards take outcomes when their builds leave time. They get this many intervals for each call.
 const POLL_COUNT: usize = 100;
@@ -33,17 +34,7 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
 
 /// The shards wait for their look-ups of these keys, so the outcomes bypass them.
 async fn repair_outcomes(host: &impl Host, mut outcomes: Vec<Outcome>) {
-    if let Some(slot) = outcomes.iter().filter(|outcome| outcome.is_provisional).map(|outcome| outcome.slot).max() {
-        host.get_recovery_state().forget_votes(slot);
-        // This executor may be a voter.
-        let mut intents = host.list_unfinished_intents().await;
-        intents.sort_unstable_by_key(|intent| intent.terms.key);
-        for outcome in &mut outcomes {
-            if let Ok(index) = intents.binary_search_by_key(&outcome.key, |intent| intent.terms.key) {
-                RequestSummary::complete_outcome(&intents[index].requests, outcome);
-            }
-        }
-    }
+    restore_own_votes(host, &mut outcomes).await;
     host.get_driver().repair_outcomes(&outcomes, &[]).await;
     host.get_driver().sync_store().await;
     host.get_recovery_state().repaired_keys.lock().extend(iter_provisional_keys(&outcomes));

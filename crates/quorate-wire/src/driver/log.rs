@@ -1,5 +1,9 @@
 //! The write-ahead log of an executor.
 
+use std::collections::BTreeSet;
+
+use quorate_types::IntentKey;
+
 use crate::LogRecord;
 
 /// A position in the log. Later appends have higher tickets.
@@ -21,4 +25,7 @@ pub trait Log {
     fn truncate_log(&self, ticket: Ticket);
 
     fn sync_log(&self) -> impl Future<Output = ()>;
+
+    /// Returns the intact records of the intents with `keys` that the log still has, oldest first. It reads the whole log.
+    fn read_log_records(&self, keys: &BTreeSet<IntentKey>) -> impl Future<Output = Vec<LogRecord>>;
 }

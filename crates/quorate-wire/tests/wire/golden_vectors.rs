@@ -68,6 +68,7 @@ fn create_outcome() -> Outcome {
             metadata: RequestMetadata::new("id", Some("label"), Some("rebalance")),
             charge: Some(Default::default()),
             vote: None,
+            unknown_voters: ExecutorSet::EMPTY,
         },
         is_provisional: false,
     }

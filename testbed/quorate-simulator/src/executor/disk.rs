@@ -131,12 +131,11 @@ impl Store {
         }
     }
 
-    /// Returns whether this store can repair `outcome`. A provisional replica lacks the request of a final one.
+    /// Returns whether this store can repair `outcome`.
     pub fn has_synced_copy(&self, outcome: &Outcome) -> bool {
-        self.indexes.get(&outcome.key).is_some_and(|index| {
-            let has_request = outcome.is_provisional || !self.outcomes[*index].is_provisional;
-            *index < self.synced_count && !self.damaged.contains_key(index) && has_request
-        })
+        self.indexes
+            .get(&outcome.key)
+            .is_some_and(|index| *index < self.synced_count && !self.damaged.contains_key(index))
     }
 
     pub fn repair_outcomes(&mut self, outcomes: &[Outcome], dropped_hashes: &[u64]) {

@@ -87,24 +87,3 @@ fn known_issue_first_triggers_after_a_pause_of_all_executors_miss() {
     let report = run_timeline("global", 5, &format!("[[phase]]\nrate = 4000\n[[fault]]\n{fault}"));
     assert_eq!(Figures::sum(&report.seconds[4]).get_missed_count(), 0, "missed after the pause:\n{report}");
 }
-
-/// See `bug-repair-loses-request.md`. A, B and C vote, and the intact replicas of D and E have only the block's fields.
-#[test]
-#[should_panic(expected = "false alarm: is_damaged=true")]
-fn known_issue_repair_from_a_replica_without_the_request_raises_an_alarm() {
-    for is_damaged in [false, true] {
-        let mut world = start_world(create_settings());
-        let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
-        let call = world.fire_trigger(&create_trigger(A));
-        assert!(await_outcome(&mut world, call).get_signature().is_some());
-        world.run_for(2 * SECOND);
-        assert_eq!([D, E].map(|index| world.list_outcomes(index)[0].action_hash), [None; 2]);
-        let wipe = world.apply_fault(FaultKind::Wipe.with_targets([A, B]));
-        if is_damaged {
-            world.damage_outcome(C, get_key());
-        }
-        [wipe, partition].into_iter().for_each(|fault| world.undo_fault(fault));
-        world.run_for(60 * SECOND);
-        assert!(get_intent(&world).foreign_at.is_empty(), "false alarm: is_damaged={is_damaged}");
-    }
-}

@@ -37,6 +37,7 @@ mod reads;
 mod recovery_schedules;
 mod refusal_reasons;
 mod regressions;
+mod repaired_votes;
 mod replacements;
 mod restarts;
 mod retention;

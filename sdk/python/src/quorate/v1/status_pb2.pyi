@@ -334,7 +334,7 @@ class TimelineEvent(_message.Message):
     def __init__(self, time_us: _Optional[int] = ..., event: _Optional[str] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class StoredOutcome(_message.Message):
-    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason", "has_failed", "execution_error", "fee_lamports", "solana_slot", "time_ms", "token", "fee_payer", "intent_id", "label", "strategy", "is_provisional")
+    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason", "has_failed", "execution_error", "fee_lamports", "solana_slot", "time_ms", "token", "fee_payer", "intent_id", "label", "strategy", "is_provisional", "has_lost_request")
     INTENT_KEY_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURE_FIELD_NUMBER: _ClassVar[int]
@@ -353,6 +353,7 @@ class StoredOutcome(_message.Message):
     LABEL_FIELD_NUMBER: _ClassVar[int]
     STRATEGY_FIELD_NUMBER: _ClassVar[int]
     IS_PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
+    HAS_LOST_REQUEST_FIELD_NUMBER: _ClassVar[int]
     intent_key: str
     status: str
     signature: str
@@ -371,7 +372,8 @@ class StoredOutcome(_message.Message):
     label: str
     strategy: str
     is_provisional: bool
-    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ..., label: _Optional[str] = ..., strategy: _Optional[str] = ..., is_provisional: bool = ...) -> None: ...
+    has_lost_request: bool
+    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ..., label: _Optional[str] = ..., strategy: _Optional[str] = ..., is_provisional: bool = ..., has_lost_request: bool = ...) -> None: ...
 
 class OutcomePage(_message.Message):
     __slots__ = ("outcomes", "next_cursor", "position", "end_position", "checkpoint_slot", "checkpoint_time_ms", "unavailable_groups")
