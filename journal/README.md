@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, each option with its numbers, and what failed. An entry describes the code of its time, so a later one can
-replace it. The [docs](../README.md#documentation) describe the present.
+replace it. The [docs](../README.md#documentation) describe the present. A few measurements name a working commit that was rebased before it reached `main`.
 
 ## Start here
 

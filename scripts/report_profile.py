@@ -5,15 +5,13 @@ The figures are microseconds per offered intent: the sum of all executors, and t
 """
 
 import argparse
-import os
 import re
 import subprocess
-import tempfile
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from report_time_breakdown import find_executors, read_history_header
+from report_time_breakdown import find_executors, read_history_header, run_benchmark
 
 SAMPLE_INTERVAL_NS = 499_000
 SAMPLE_PATTERN = re.compile(r"\s*(?P<thread>\S+?)(?:-\d+)?\s+(?P<pid>\d+)\s+(?P<address>[0-9a-f]+) (?P<symbol>.*)")
@@ -70,15 +68,11 @@ def main() -> int:
     parser.add_argument("binary")
     parser.add_argument("bench_arguments", nargs=argparse.REMAINDER)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir=os.environ.get("QUORATE_WORK_DIR", "/var/tmp")) as work_directory:
-        arguments.perf_data = arguments.perf_data or Path(work_directory, "perf.data")
-        command = [arguments.binary, "bench", "--work-dir", work_directory, *arguments.bench_arguments]
-        with subprocess.Popen(command) as bench:
-            while not (histories := list(Path(work_directory).glob("*/load.history"))):
-                if bench.poll() is not None:
-                    return bench.returncode
-                time.sleep(0.05)
-            pids = record_samples(bench.pid, histories[0].parent, arguments)
+    with run_benchmark(arguments.binary, arguments.bench_arguments) as (bench, directory):
+        # The benchmark deletes its run's directory when it ends.
+        arguments.perf_data = arguments.perf_data or directory.with_name("perf.data")
+        pids = record_samples(bench.pid, directory, arguments)
+        bench.wait()
         print(*format_profile(pids, arguments), sep="\n")
     return bench.returncode
 

@@ -17,7 +17,9 @@ import time
 import tomllib
 import urllib.request
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -206,6 +208,20 @@ def format_shares(shares: ThreadTimes, thread_counts: Counter[str]) -> str:
     return f"{', '.join(parts)}, other {format_groups([group for group in ranking if group not in listed])}"
 
 
+@contextmanager
+def run_benchmark(binary: str, bench_arguments: list[str]) -> Iterator[tuple[subprocess.Popen[bytes], Path]]:
+    """Yield `quorate bench` and its run's directory once the load has a history. Exit if the process ends first."""
+    with (
+        tempfile.TemporaryDirectory(dir=os.environ.get("QUORATE_WORK_DIR", "/var/tmp")) as work_directory,
+        subprocess.Popen([binary, "bench", "--work-dir", work_directory, *bench_arguments]) as bench,
+    ):
+        while not (histories := list(Path(work_directory).glob("*/load.history"))):
+            if bench.poll() is not None:
+                raise SystemExit(bench.returncode)
+            time.sleep(0.05)
+        yield bench, histories[0].parent
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--start-s", type=float, required=True, help="the workload's second at which sampling starts")
@@ -213,14 +229,8 @@ def main() -> int:
     parser.add_argument("binary")
     parser.add_argument("bench_arguments", nargs=argparse.REMAINDER)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir=os.environ.get("QUORATE_WORK_DIR", "/var/tmp")) as work_directory:
-        command = [arguments.binary, "bench", "--work-dir", work_directory, *arguments.bench_arguments]
-        with subprocess.Popen(command) as bench:
-            while not (histories := list(Path(work_directory).glob("*/load.history"))):
-                if bench.poll() is not None:
-                    return bench.returncode
-                time.sleep(0.05)
-            lines = sample_run(bench.pid, histories[0].parent, arguments.start_s, arguments.end_s)
+    with run_benchmark(arguments.binary, arguments.bench_arguments) as (bench, directory):
+        lines = sample_run(bench.pid, directory, arguments.start_s, arguments.end_s)
     print(*lines, sep="\n")
     return bench.returncode
 

@@ -124,14 +124,18 @@ def shared_fallback(cluster: Cluster) -> Iterator[None]:
         yield
 
 
+def wait_until_three_pass_gap(cluster: Cluster) -> None:
+    height = cluster.node.get_height()
+    for index in range(3):
+        wait_until("it has passed the gap", lambda index=index: cluster.get_status(index)["followed_slot"] > height)
+    cluster.wait_until_healthy()
+
+
 @pytest.mark.usefixtures("shared_fallback")
 def test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback(cluster: Cluster) -> None:
     try:
         apply_gap(cluster, node_count=3)
-        height = cluster.node.get_height()
-        for index in range(3):
-            wait_until("it has passed the gap", lambda index=index: cluster.get_status(index)["followed_slot"] > height)
-        cluster.wait_until_healthy()
+        wait_until_three_pass_gap(cluster)
     finally:
         cluster.run_command("heal")
 
@@ -156,10 +160,7 @@ def test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback(clust
                 os.kill(pid, signal.SIGCONT)
         cluster.run_command("heal", *names[3:])
         cluster.wait_until_ready()
-        height = cluster.node.get_height()
-        for index in range(3):
-            wait_until("it has passed the gap", lambda index=index: cluster.get_status(index)["followed_slot"] > height)
-        cluster.wait_until_healthy()
+        wait_until_three_pass_gap(cluster)
     finally:
         cluster.run_command("heal")
 
