@@ -40,9 +40,9 @@ Most misses were rejections while the quorum needed that executor or had lost an
 The first version could break the default pins on a chain. An idle cluster's last landing is in the gap, so the store's highest slot is too low. The gap's end now bounds it.
 I found that while I read seeds that had failed for another reason.
 
-Seed 8900106 then stopped a cluster for good. The only disk whose checkpoint had reached the gap's end was rolled back, and the other members needed the executor with the gap as a source. The copies from every peer now fill such a gap.
-Seed 35000011 showed that those must count empty disks among the three that have followed the gap's blocks: the empty ones could not start without the executor with the gap.
+Seed 8900106 then stopped a cluster for good. The only disk whose checkpoint had reached the gap's end was rolled back, and the other members needed the executor with the gap as a source. The copies from every peer then filled such a gap.
+Seed 35000011 showed that those must count empty disks among the three that have followed the gap's blocks: the empty ones could not start without the executor with the gap. [An exit has replaced that rule](bug-two-history-gaps-deadlock.md).
 
 ## Not covered
 
-The model lacks that last rule, which rests on the arguments for a start with every peer and for skipped blocks. No mutation shows that a reply needs its retention watermark, because heartbeats nearly always bring it first. A supplier that is slow but alive keeps the gap's copy.
+No mutation shows that a reply needs its retention watermark, because heartbeats nearly always bring it first. A supplier that is slow but alive keeps the gap's copy.

@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use quorate_types::{BlockTime, Slot};
+use quorate_wire::Selection;
 
 /// A process has at most one gap, because a peer's reply holds only for one end.
 pub struct HistoryGap {
@@ -48,6 +49,11 @@ impl HistoryGap {
     pub(crate) fn mark_filled(&self) {
         self.is_filled.store(true, Ordering::Release);
     }
+}
+
+/// Returns the end of the requester's gap if `selection` fills that. No other state transfer has a last slot.
+pub(crate) fn find_gap_end_slot(selection: &Selection) -> Option<Slot> {
+    if let Selection::State { filter, .. } = selection { filter.slots.end().checked_add(1) } else { None }
 }
 
 /// Fails if a reply that selects the slots from `start_slot` on may lack outcomes because of a gap. `was_filled` was read before

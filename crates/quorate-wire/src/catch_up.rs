@@ -60,7 +60,7 @@ pub enum CatchUpFrame {
     /// The prices of the cluster's recent transactions, each with the milliseconds since its last send.
     OwnPrices(Vec<(u64, u32)>),
     /// Instead of all other frames of a transfer: the source has about this many selected outcomes before its checkpoint, and the
-    /// request has not made it their supplier.
+    /// request has not made it their supplier. It also declines the request for a gap whose end the source's checkpoint has not reached.
     History {
         outcome_count: u64,
         /// The source's checkpoint, if it is an active synced member.

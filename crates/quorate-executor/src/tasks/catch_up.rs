@@ -88,10 +88,11 @@ impl Tasks {
         block_on(run_comparisons(&*self.node, peer, async || self.connect(peer)))
     }
 
-    pub(super) fn run_gap_transfer(&self) {
-        if block_on(run_gap_transfer(&*self.node, async |peer| self.connect(peer))) {
+    pub(super) fn run_gap_transfer(&self) -> anyhow::Result<()> {
+        if block_on(run_gap_transfer(&*self.node, async |peer| self.connect(peer)))? {
             tracing::info!(outcome_count = self.node.get_driver().disk.store.get_count(), "the history is complete");
         }
+        Ok(())
     }
 
     pub(super) fn run_audits(&self) -> ! {

@@ -91,10 +91,7 @@ impl Tasks {
         }
         // It holds the lock of the store's writer at times, so it must not wait for an idle core.
         tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_audits());
-        tasks.spawn("gap-copy", Placement::Any, |tasks| {
-            tasks.run_gap_transfer();
-            Ok(())
-        });
+        tasks.spawn("gap-copy", Placement::Any, |tasks| tasks.run_gap_transfer());
         tasks.spawn("gap-lookups", Placement::Any, |tasks| {
             block_on(tasks.node.run_gap_lookups());
             Ok(())

@@ -9,6 +9,7 @@ use quorate_wire::{
 };
 
 use super::{create_frame_error, merge_outcomes};
+use crate::history_gap::find_gap_end_slot;
 use crate::{CatchUpStream, Host};
 
 /// A source gets this many demands at once, and one more for each delivery, so that a slow one holds few claims.
@@ -170,7 +171,7 @@ impl<'a, H: Host> Transfer<'a, H> {
     }
 
     fn is_for_gap(&self) -> bool {
-        matches!(&self.selection, Selection::State { filter, .. } if *filter.slots.end() < Slot::MAX)
+        find_gap_end_slot(&self.selection).is_some()
     }
 
     /// Returns a guard that delays the activation if this transfer is for a start, or an error if that is complete.

@@ -12,7 +12,7 @@ use quorate_wire::{
 };
 
 use super::create_frame_error;
-use crate::history_gap::check_selection;
+use crate::history_gap::{check_selection, find_gap_end_slot};
 use crate::{CatchUpStream, Host};
 
 /// The most offers without a demand. All those demands fit into a socket's buffer, so both ends never block in a write.
@@ -30,25 +30,38 @@ pub async fn serve_transfers(host: &impl Host, stream: &mut impl CatchUpStream) 
     let mut frame = stream.receive_frame().await?;
     loop {
         let CatchUpFrame::Request(request) = frame else { return Err(create_frame_error()) };
-        let gap = &host.get_recovery_state().gap;
-        let start_slot = request.selection.get_filter().map_or(Slot::MAX, |filter| *filter.slots.start());
-        let was_filled = gap.is_filled();
-        check_selection(gap, was_filled, start_slot)?;
-        let last_frame = match find_history_count(host, &request.selection) {
-            Some(outcome_count) => CatchUpFrame::History { outcome_count, checkpoint: find_current_checkpoint(host) },
-            None => CatchUpFrame::Reply(Box::new(match &request.selection {
-                Selection::State { .. } => send_state(host, stream, &request).await?,
-                Selection::Landings { .. } => send_landings(host, stream, &request).await?,
-                Selection::Refusals { .. } => send_refusals(host, stream, &request).await?,
-                Selection::Hashes(hashes) => send_replicas(host, stream, hashes).await?,
-            })),
-        };
-        // A gap may have opened meanwhile.
-        check_selection(gap, was_filled, start_slot)?;
+        let last_frame = serve_request(host, stream, &request).await?;
         stream.send_frame(last_frame).await?;
         let Ok(next_frame) = stream.receive_frame().await else { return Ok(()) };
         frame = next_frame;
     }
+}
+
+/// Returns the frame that ends the transfer.
+async fn serve_request(
+    host: &impl Host,
+    stream: &mut impl CatchUpStream,
+    request: &TransferRequest,
+) -> io::Result<CatchUpFrame> {
+    if find_gap_end_slot(&request.selection).is_some_and(|end_slot| host.get_checkpoint().slot < end_slot) {
+        return Ok(CatchUpFrame::History { outcome_count: 0, checkpoint: None });
+    }
+    let gap = &host.get_recovery_state().gap;
+    let start_slot = request.selection.get_filter().map_or(Slot::MAX, |filter| *filter.slots.start());
+    let was_filled = gap.is_filled();
+    check_selection(gap, was_filled, start_slot)?;
+    let last_frame = match find_history_count(host, &request.selection) {
+        Some(outcome_count) => CatchUpFrame::History { outcome_count, checkpoint: find_current_checkpoint(host) },
+        None => CatchUpFrame::Reply(Box::new(match &request.selection {
+            Selection::State { .. } => send_state(host, stream, request).await?,
+            Selection::Landings { .. } => send_landings(host, stream, request).await?,
+            Selection::Refusals { .. } => send_refusals(host, stream, request).await?,
+            Selection::Hashes(hashes) => send_replicas(host, stream, hashes).await?,
+        })),
+    };
+    // A gap may have opened meanwhile.
+    check_selection(gap, was_filled, start_slot)?;
+    Ok(last_frame)
 }
 
 /// Returns the number of the selected outcomes before the checkpoint, if only a supplier should send that many.

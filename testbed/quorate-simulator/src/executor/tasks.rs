@@ -50,7 +50,11 @@ impl Process {
             self.spawn(async |node| node.run_spending_sums().await);
         }
         self.spawn(async |node| node.run_gap_lookups().await);
-        self.spawn(async |node| _ = run_gap_transfer(&*node, async |peer| connect_to_peer(&node, peer).await).await);
+        self.spawn(async |node| {
+            if run_gap_transfer(&*node, async |peer| connect_to_peer(&node, peer).await).await.is_err() {
+                node.get_driver().push_output(Output::Exit);
+            }
+        });
         self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
         if !self.node.get_driver().get_machine().settings.executors_without_audit.contains(self.index) {
             self.spawn(async |node| {

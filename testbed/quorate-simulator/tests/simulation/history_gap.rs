@@ -191,22 +191,42 @@ fn lose_checkpoint_of_gap() -> World {
     world
 }
 
-#[test]
-fn all_disks_together_fill_a_gap_whose_checkpoint_is_lost() {
-    let mut world = lose_checkpoint_of_gap();
+/// Ends every fault, and starts each executor again that exits, as a supervisor does. Expects exactly `expected` to exit.
+fn recover_through_exits(world: &mut World, expected: &[ExecutorIndex]) {
     world.undo_all_faults();
-    assert!(world.wait_until(120 * SECOND, World::is_ready));
-    fill_gaps(&mut world);
+    let (deadline_us, mut exited) = (world.get_time_us() + 120 * SECOND, Vec::new());
+    while !world.wait_until(SECOND, |world| world.is_ready() && world.find_executors_with_gap().is_empty()) {
+        assert!(
+            world.get_time_us() < deadline_us,
+            "deadlock: executors_with_gap={:?}",
+            world.find_executors_with_gap()
+        );
+        exited.extend(ALL.into_iter().filter(|&index| world.find_tracker(index).is_none()));
+        world.restart_exited_executors();
+    }
+    exited.sort_unstable();
+    assert_eq!(exited, expected);
+    fill_gaps(world);
+}
+
+#[test]
+fn executor_starts_again_if_the_checkpoint_of_its_gap_is_lost() {
+    recover_through_exits(&mut lose_checkpoint_of_gap(), &[A]);
+}
+
+#[test]
+fn executor_with_a_gap_keeps_running_while_a_silent_peer_may_have_the_checkpoint() {
+    let mut world = lose_checkpoint_of_gap();
+    world.run_for(60 * SECOND);
+    assert_eq!(world.find_executors_with_gap(), to_set(&[A]));
 }
 
 /// Only C and E have data. The disk of D has been down from the start, so its loss takes no outcome.
 #[test]
-fn empty_disks_that_have_read_the_blocks_help_to_fill_a_gap() {
+fn cluster_recovers_from_a_lost_checkpoint_beside_three_empty_disks() {
     let mut world = lose_checkpoint_of_gap();
     world.wipe_disk(D);
-    world.undo_all_faults();
-    assert!(world.wait_until(120 * SECOND, World::is_ready));
-    fill_gaps(&mut world);
+    recover_through_exits(&mut world, &[A]);
 }
 
 /// The other two voters lose their disks, and the peers know the landing from its block alone.
@@ -258,41 +278,34 @@ fn executor_with_a_gap_votes_on_a_batch_in_one_message_and_not_on_its_old_id() {
     fill_gaps(&mut world);
 }
 
-/// A has an empty disk and C an outdated one. Their gaps end at the checkpoint of B, which loses its disk. D and E then restart.
-fn lose_checkpoint_of_two_gaps() -> World {
-    let settings = Settings::new(1, create_topology(&[3, 2], |_, _| 60));
+/// A has an empty disk, and each of `outdated` an outdated one. Their gaps end at the checkpoint of B, which loses its disk.
+/// The other executors then restart.
+fn lose_checkpoint_of_gaps(outdated: &[ExecutorIndex]) -> World {
+    let settings = Settings::new(1, create_topology(&[2 + outdated.len(), 3 - outdated.len()], |_, _| 60));
     let mut world = start_long_history(Settings { checkpoint_interval_us: 20 * SECOND, ..settings });
     let get_checkpoint_slot = |world: &World, index| world.find_node_state(index).unwrap().checkpoint.slot;
-    let outage = kill_executors(&mut world, &[C]);
+    let (outage, with_gap) = (kill_executors(&mut world, outdated), to_set(outdated) | to_set(&[A]));
     decide_late_ids(&mut world);
-    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, D) > 0));
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, E) > 0));
     world.run_for(2 * SECOND);
     restart_executor(&mut world, B, FaultKind::Kill);
     world.run_for(19 * SECOND);
-    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, B) > get_checkpoint_slot(world, D)));
+    assert!(world.wait_until(TIMEOUT_US, |world| get_checkpoint_slot(world, B) > get_checkpoint_slot(world, E)));
     restart_executor(&mut world, A, FaultKind::Wipe);
     world.undo_fault(outage);
-    assert!(world.wait_until(TIMEOUT_US, |world| world.find_executors_with_gap() == to_set(&[A, C])));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_executors_with_gap() == with_gap));
     world.apply_fault(FaultKind::Wipe.with_targets([B]));
-    [A, C].into_iter().for_each(|index| await_activation(&mut world, index));
-    kill_executors(&mut world, &[D, E]);
-    world.undo_all_faults();
+    with_gap.iter().for_each(|index| await_activation(&mut world, index));
+    world.apply_fault(FaultKind::Kill.with_targets((to_set(&[C, D, E]) - with_gap).iter()));
     world
 }
 
-/// See `bug-two-history-gaps-deadlock.md`.
 #[test]
-#[should_panic(expected = "deadlock: executors_with_gap={0, 2}")]
-fn known_issue_two_gaps_whose_checkpoint_is_lost_deadlock() {
-    let mut world = lose_checkpoint_of_two_gaps();
-    let is_ready = world.wait_until(120 * SECOND, World::is_ready);
-    assert!(is_ready, "deadlock: executors_with_gap={:?}", world.find_executors_with_gap());
+fn two_gaps_whose_checkpoint_is_lost_do_not_deadlock() {
+    recover_through_exits(&mut lose_checkpoint_of_gaps(&[C]), &[A, C]);
 }
 
 #[test]
-fn restart_of_the_executors_with_a_gap_ends_their_deadlock() {
-    let mut world = lose_checkpoint_of_two_gaps();
-    assert!(!world.wait_until(60 * SECOND, World::is_ready));
-    [A, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
-    fill_gaps(&mut world);
+fn three_gaps_whose_checkpoint_is_lost_do_not_deadlock() {
+    recover_through_exits(&mut lose_checkpoint_of_gaps(&[C, D]), &[A, C, D]);
 }
