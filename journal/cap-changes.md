@@ -63,8 +63,27 @@ had a short lifetime and had expired, so nobody could reserve for it or vote. Tw
 the window, so no close followed, and the intent left memory without an outcome. That spent all its reservations, and the comparison did not drop them.
 
 We first suspected the checker, whose bound counts only synced claims. That bound is right: an unsynced reservation is in no message and no grant. An outcome already released those, and
-now the end of the retention does too. A *synced* reservation of such an intent is still spent, because the retention may hide its landing. A `pending` answer syncs one
-without any vote or fault, which the first scripted test showed at one executor. The comparison dropped it there, but would not at a quorum; `docs/known-issues.md` has the row.
+now the end of the retention does too.
+
+That left *synced* reservations, which a `pending` answer makes without any vote or fault. With the request at all five executors, each blocked 3 units for the period, although nothing had landed.
+A partition of all five that outlasts the retention did the same to ordinary votes. The rule "the retention may hide a landing" was too broad.
+
+| Option | Result |
+| --- | --- |
+| Release a reservation without an own vote | Unsafe: a grant's holders need not be the certificate's voters. |
+| Release if the view's verified slot passed the expiry before the watermark passed the pin | The view lags by a checkpoint, and lacks the peers' watermarks at the time of each comparison. It misses the partition. |
+| Each process knows the last slot whose landings it may not have seen | A comparison with equal digests hides nothing, whatever the watermarks. Any other does up to the higher watermark, and so do a start, a skip and a join's copy. **Chosen.** |
+
+A quorum that is down for longer than the retention still spends what was in flight, because no process then has the digests of all blocks.
+
+## Equal bytes on two pins
+
+Two such requests have a claim each. An executor without a certificate released the other request's reservation only if its token or label differed. With the votes to four executors lost, all five
+counted a transfer of 1 twice. The same code had a worse fault, found by reading and not reproduced: it took the token of a *provisional* outcome, which is the executor's own last vote, and so could
+release a reservation that the landing's grant included.
+
+A report's version now decides, and else the token, label and pin of a final outcome. With a provisional one the reservations stay undecided, and the intent reads the store until the audit has ended.
+Removing only the guess would have made the overcount more frequent. Every fourth seed now has such pairs; the first 800 seeds found nothing further.
 
 ## Checks that are strict again
 

@@ -21,5 +21,5 @@ In the simulator, a lost transaction with half of 32 slots is refused 16 to 19 s
 The SDKs' ladder goes on only after `ledger_timeout`, because a higher price cures no other refusal. That rule depends only on stored outcomes, so a restarted or redundant bot takes the same steps.
 
 **Wrong guess: "no rule changed".** Until then a signature determined its pin. An independent tester (a model) sent one id with (pin P, lifetime 7) and (pin P - 1, lifetime 8), which give equal
-bytes. An executor that was cut off kept the loser's pin, so 40 of 40 exported rows differed between executors. The pin is now part of the request that the audit attributes. The simulator cannot
-find this, because it gives short lifetimes another price; a unit test of the audit has the case.
+bytes. An executor that was cut off kept the loser's pin, so 40 of 40 exported rows differed between executors. The pin is now part of the request that the audit attributes. The simulator missed
+it, because it gave short lifetimes another price. Such a pair also [counted twice against a cap](cap-changes.md#equal-bytes-on-two-pins).

@@ -28,11 +28,13 @@ pub struct BlockProgress {
     verified: BlockTime,
     /// The store has every landing that each peer's scanner saw through these blocks.
     compared: [BlockTime; MAX_EXECUTOR_COUNT],
+    /// See [`Self::get_hidden_slot`].
+    hidden_slot: Slot,
 }
 
 impl BlockProgress {
     pub fn new(Coverage { followed, verified, .. }: Coverage) -> Self {
-        Self { sums: VecDeque::new(), followed, verified, compared: Default::default() }
+        Self { sums: VecDeque::new(), followed, verified, compared: Default::default(), hidden_slot: followed.slot }
     }
 
     pub fn get_followed_block(&self) -> BlockTime {
@@ -44,9 +46,23 @@ impl BlockProgress {
         self.verified.min(self.followed)
     }
 
+    /// Returns the last slot with a landing that the retention may have kept from the shards of this process. They have got
+    /// every landing of the verified blocks after it.
+    pub fn get_hidden_slot(&self) -> Slot {
+        self.hidden_slot
+    }
+
+    /// Reports that the landings of slot-bound ids through `slot` may be missing from a comparison or a copy.
+    pub(crate) fn raise_hidden_slot(&mut self, slot: Slot) {
+        if slot > self.verified.slot {
+            self.hidden_slot = self.hidden_slot.max(slot);
+        }
+    }
+
     /// Reports that the scanner continues after `block`, without reading the blocks before it.
     pub fn restart_scan(&mut self, block: BlockTime) {
         self.sums = [(block, 0)].into();
+        self.hidden_slot = self.hidden_slot.max(block.slot);
     }
 
     pub fn add_block(&mut self, block: BlockTime, digest: LandingDigest) {
@@ -87,11 +103,12 @@ impl BlockProgress {
         self.compared[peer] = self.compared[peer].max(block);
         let mut blocks = self.compared;
         blocks.sort_unstable();
-        self.raise_verified_block(blocks[MAX_EXECUTOR_COUNT - (quorum_size - 1)]);
+        self.verified = self.verified.max(blocks[MAX_EXECUTOR_COUNT - (quorum_size - 1)]);
     }
 
     /// Reports that the store has the landings of a peer that has verified `block`.
     pub(crate) fn raise_verified_block(&mut self, block: BlockTime) {
+        self.raise_hidden_slot(block.slot);
         self.verified = self.verified.max(block);
     }
 }
@@ -132,5 +149,17 @@ mod tests {
         assert_eq!([1, 2].map(|peer| progress.get_first_uncompared_slot(peer)), [16, 13]);
         progress.raise_verified_block(create_block(16));
         assert_eq!(progress.get_verified_block(), create_block(15));
+    }
+
+    #[test]
+    fn blocks_that_are_skipped_or_verified_by_a_copy_may_hide_landings() {
+        let mut progress = create_progress();
+        [1, 2].into_iter().for_each(|peer| progress.record_comparison(peer, create_block(12), 3));
+        progress.raise_verified_block(create_block(11));
+        assert_eq!(progress.get_hidden_slot(), 10);
+        progress.raise_verified_block(create_block(15));
+        assert_eq!(progress.get_hidden_slot(), 15);
+        progress.restart_scan(create_block(20));
+        assert_eq!(progress.get_hidden_slot(), 20);
     }
 }

@@ -55,6 +55,10 @@ pub async fn run_comparisons<S: CatchUpStream>(
         // A superseded process must learn that before its checkpoint passes the block.
         host.merge_reply(reply.status).await;
         if reply.status.phase == Phase::Active && reply.status.followed.slot >= last_block.slot {
+            if !reply.has_equal_digest {
+                let watermark = reply.status.retention_watermark.max(host.get_view().retention_watermark);
+                blocks.lock().raise_hidden_slot(last_block.slot.min(watermark.saturating_sub(1)));
+            }
             blocks.lock().record_comparison(peer, last_block, host.get_cluster().get_quorum_size());
         }
         open_stream = copy_refusals(host, peer, &mut stream, &mut refusal_position).await.is_ok().then_some(stream);

@@ -1,7 +1,7 @@
 //! One intent's reservations, from the claim to the spent set.
 //!
 //! A reservation is released if the intent is refused, if another version is certified or lands, if a higher claim of its version has a
-//! grant, or if no executor can have counted it. Otherwise its units are spent.
+//! grant, if it has expired without a landing, or if no executor can have counted it. Otherwise its units are spent.
 
 use quorate_rules::{ClaimNumber, GrantTally, Quorums};
 use quorate_types::{ExecutorIndex, ExecutorSet, Outcome};
@@ -144,8 +144,8 @@ impl Reservations {
         self.remove_entries(settlements, false, |entry| matches!(entry.stage, Stage::Unsynced(_)));
     }
 
-    /// Settles the reservations by the intent's `outcome`. If `has_rival_claims`, those of the landing stay undecided until
-    /// [`Self::spend_all`], because the grant of a higher claim may still become known.
+    /// Settles the reservations by the intent's `outcome`. If `has_rival_claims`, those with the landing's signature stay
+    /// undecided until [`Self::spend_all`], because the grant of a higher claim or the landed request may still become known.
     pub fn apply_outcome(&mut self, settlements: &mut Settlements, outcome: &Outcome, has_rival_claims: bool) {
         let landed_head = outcome.get_signature().map(SignatureHead::from);
         self.release_superseded(settlements);

@@ -2,7 +2,7 @@
 
 use quorate_rules::{CertifiedTransaction, LogSequence, MAX_MEMBER_COUNT, RefusedRequest};
 use quorate_spending::SpendingMeter;
-use quorate_types::{ActionHash, BlockTime, ExecutorIndex, ExecutorSet, IntentKey};
+use quorate_types::{ActionHash, BlockTime, ExecutorIndex, ExecutorSet, IntentKey, Slot};
 use quorate_wire::{BatchMessage, Delivery, IntentTerms, LogRecord, Lookup, Message, RefusalStep};
 
 use crate::Event;
@@ -18,6 +18,9 @@ pub trait SharedQueries {
     fn compute_action_hash(&self, body: &[u8]) -> Option<ActionHash>;
 
     fn get_spending(&self) -> &SpendingMeter;
+
+    /// Returns the last slot with a landing that the retention may have kept from the shards.
+    fn get_hidden_slot(&self) -> Slot;
 }
 
 /// The effects of a shard's steps, other than answers. Its worker drains them after each pass.

@@ -70,6 +70,8 @@ pub struct TransferReply {
     pub first_witnessed_pin: Slot,
     /// The retention may have dropped the landings before this slot, and the source's start may have stored them again.
     pub start_watermark: Slot,
+    /// The source's scanner saw the same landings in the selected blocks as the requester's.
+    pub has_equal_digest: bool,
 }
 
 /// What a source syncs before it replies.

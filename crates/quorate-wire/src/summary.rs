@@ -32,11 +32,11 @@ impl RequestSummary {
         self.signature_head.is_some() && self.signature_head == outcome.get_signature().map(SignatureHead::from)
     }
 
-    /// Returns whether `other` has the same signature, but another token or label.
+    /// Returns whether `other` has the same signature, but another token, label or pin.
     pub fn is_rival_of(&self, other: &Self) -> bool {
         self.signature_head.is_some()
             && self.signature_head == other.signature_head
-            && (self.token, &self.metadata) != (other.token, &other.metadata)
+            && (self.token, &self.metadata, self.pinned_slot) != (other.token, &other.metadata, other.pinned_slot)
     }
 
     /// Fills the empty fields of a provisional landing from one of `requests` that has its signature, preferably

@@ -15,12 +15,27 @@ pub(crate) fn list_tokens(intent: &IntentHistory, landing: &LandedTransaction) -
     calls.map(|call| call.request.token).collect()
 }
 
-/// Returns the token of the request that had a certificate for the bytes of `landing`, if one had.
-pub(crate) fn find_certified_token(intent: &IntentHistory, landing: &LandedTransaction) -> Option<Option<TokenId>> {
+/// Returns the request that had a certificate for the bytes of `landing`, if one had.
+pub(crate) fn find_certified_request<'a>(
+    intent: &'a IntentHistory,
+    landing: &LandedTransaction,
+) -> Option<&'a Request> {
     let digest = landing.transaction.to_digest();
     let mut requests = intent.calls.iter().filter(|call| !call.is_query).map(|call| &call.request);
     let is_certified = |request: &&Request| intent.certified_versions.contains(&(request.compute_hashes().0, digest));
-    requests.find(is_certified).map(|request| request.token)
+    requests.find(is_certified)
+}
+
+/// Returns whether `outcome` has no pin, or that of a request with the bytes of `landing`. A final outcome that names its request
+/// must have the certified one's.
+pub(crate) fn has_true_pin(intent: &IntentHistory, landing: &LandedTransaction, outcome: &Outcome) -> bool {
+    let Some(slot) = outcome.pinned_slot else { return true };
+    let is_attributed = !outcome.is_provisional && (outcome.details.token.is_some() || !outcome.voters.is_empty());
+    let has_pin = |request: &Request| request.pinned_slot == slot && landing.transaction.is_built_from(request);
+    match find_certified_request(intent, landing).filter(|_| is_attributed) {
+        Some(request) => has_pin(request),
+        None => intent.calls.iter().any(|call| !call.is_query && has_pin(&call.request)),
+    }
 }
 
 fn has_lost_disk(history: &History, executor: ExecutorIndex) -> bool {
@@ -33,6 +48,9 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
     if let Some(token) = intent.stored_tokens.iter().find(|&&token| !tokens.contains(&Some(token))) {
         return Err(format!("an outcome has token={token:?}, expected one of {tokens:?}"));
     }
+    if let Some((_, row)) = intent.exported_rows.iter().find(|(_, row)| !has_true_pin(intent, landing, row)) {
+        return Err(format!("an export has the wrong pin for landing={landing:?}: {row:?}"));
+    }
     let is_null = |(_, row): &(ExecutorIndex, Outcome)| row.details.token.is_none();
     if history.restarted.is_empty() && tokens.iter().all(Option::is_some) && intent.exported_rows.iter().any(is_null) {
         let is_witnessed = history.ready_times_us.last().is_some_and(|&time_us| {
@@ -42,7 +60,7 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
             return Err(format!("landing={landing:?} has no token, although no executor has restarted"));
         }
     }
-    if let Some(certified_token) = find_certified_token(intent, landing)
+    if let Some(certified_token) = find_certified_request(intent, landing).map(|request| request.token)
         && let Some(token) = intent.stored_tokens.iter().find(|&&token| Some(token) != certified_token)
     {
         return Err(format!("an outcome has token={token:?}, expected certified_token={certified_token:?}"));

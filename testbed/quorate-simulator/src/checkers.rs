@@ -6,7 +6,7 @@ use quorate_rules::RefusalValue;
 use quorate_types::{Answer, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
 use quorate_voting::Event;
 
-use crate::bookkeeping::check_outcome_details;
+use crate::bookkeeping::{check_outcome_details, has_true_pin};
 use crate::caps::check_cap;
 use crate::exports::check_exports;
 use crate::history::{EPOCH_US, GivenAnswer, IntentHistory, StopEvent};
@@ -179,7 +179,7 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
                     && history.ledger.get_finality_us(landing) <= given.time_us
                     && (outcome.details.execution.error, outcome.details.execution.solana_slot)
                         == (landing.execution.error, landing.execution.solana_slot)
-                    && outcome.pinned_slot.is_none_or(|slot| slot == landing.transaction.pinned_slot)
+                    && has_true_pin(intent, landing, outcome)
                     && (is_other_action || !is_conflict)
             }
             (OutcomeStatus::Submitted { .. }, None) => false,

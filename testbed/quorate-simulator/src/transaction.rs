@@ -24,6 +24,10 @@ const ACTION_BYTES: usize = ADDRESS_BYTES + 2;
 /// A request with this price also has half of the cluster's lifetime, like an attempt of a price ladder.
 pub const SHORT_LIFETIME_PRICE: u8 = 3;
 
+/// A request with this in place of a price has none, and a lifetime that is one slot shorter. Its bytes are those of the
+/// preceding pin.
+pub(crate) const REDUCED_LIFETIME_MARKER: u8 = 4;
+
 /// A pin that is further behind the newest slot is stale.
 const MAX_PIN_AGE_SLOTS: Slot = 4;
 
@@ -48,6 +52,23 @@ impl ActionKind {
 
 fn read_price(body: &[u8]) -> u8 {
     body.get(ACTION_BYTES).copied().unwrap_or(0)
+}
+
+/// Returns the pin and the price that the bytes of `request` have.
+pub(crate) fn read_pin_and_price(request: &Request) -> (Slot, u8) {
+    match read_price(&request.body) {
+        REDUCED_LIFETIME_MARKER => (request.pinned_slot - 1, 0),
+        price => (request.pinned_slot, price),
+    }
+}
+
+/// Returns a request with the bytes of `request` on the next pin, unless its id fixes the pin or it has a price.
+pub(crate) fn move_to_next_pin(request: &Request) -> Option<Request> {
+    (!request.flags.is_slot_bound && read_price(&request.body) == 0).then(|| Request {
+        pinned_slot: request.pinned_slot + 1,
+        body: [&request.body[..], &[REDUCED_LIFETIME_MARKER]].concat().into(),
+        ..request.clone()
+    })
 }
 
 pub(crate) fn compute_action_hash(body: &[u8]) -> Option<ActionHash> {
@@ -83,17 +104,18 @@ impl BuildInputs {
         if newest_slot.ok_or(BuildError::SlotUnavailable)? - request.pinned_slot > MAX_PIN_AGE_SLOTS {
             return Err(BuildError::Refused(RefusalReason::StalePin));
         }
-        let action_number = read_action_number(request);
+        let (action_number, (pinned_slot, compute_unit_price)) =
+            (read_action_number(request), read_pin_and_price(request));
         let is_price_wrong =
-            action_number != ActionKind::Instructions as u8 && self.corrupt_slots.contains(&request.pinned_slot);
+            action_number != ActionKind::Instructions as u8 && self.corrupt_slots.contains(&pinned_slot);
         if action_number == ActionKind::HealthyLiquidation as u8 && !is_price_wrong {
             return Err(BuildError::Refused(RefusalReason::PositionHealthy));
         }
         let transaction = Transaction {
             key: request.key,
-            pinned_slot: request.pinned_slot,
+            pinned_slot,
             action_number,
-            compute_unit_price: read_price(&request.body),
+            compute_unit_price,
             is_price_wrong,
             build_defect: self.build_defect,
         };
@@ -176,8 +198,7 @@ impl Transaction {
     }
 
     pub fn is_built_from(&self, request: &Request) -> bool {
-        (self.key, self.pinned_slot, self.compute_unit_price)
-            == (request.key, request.pinned_slot, read_price(&request.body))
+        (self.key, (self.pinned_slot, self.compute_unit_price)) == (request.key, read_pin_and_price(request))
             && self.has_action_of(request)
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use quorate_spending::SpendingMeter;
-use quorate_types::{ActionHash, ExecutorSet, IntentKey};
+use quorate_types::{ActionHash, ExecutorSet, IntentKey, Slot};
 use quorate_voting::{Effects, Event, SharedQueries};
 use quorate_wire::{LogRecord, Lookup};
 
@@ -96,6 +96,10 @@ impl<D: Driver> SharedQueries for Node<D> {
 
     fn compute_action_hash(&self, body: &[u8]) -> Option<ActionHash> {
         self.driver.compute_action_hash(body)
+    }
+
+    fn get_hidden_slot(&self) -> Slot {
+        self.recovery.blocks.lock().get_hidden_slot()
     }
 
     fn get_spending(&self) -> &SpendingMeter {

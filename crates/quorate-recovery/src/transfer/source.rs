@@ -92,6 +92,7 @@ async fn create_reply(host: &impl Host) -> TransferReply {
         is_witness: false,
         first_witnessed_pin: Slot::MAX,
         start_watermark: 0,
+        has_equal_digest: false,
     }
 }
 
@@ -155,8 +156,8 @@ async fn send_landings<H: Host>(
     driver.sync_log().await;
     let mut reply = create_reply(host).await;
     reply.status.followed = followed;
-    let is_equal = digest.is_some() && state.blocks.lock().compute_digest(slots) == *digest;
-    if is_comparison && (followed.slot < *slots.end() || is_equal) {
+    reply.has_equal_digest = digest.is_some() && state.blocks.lock().compute_digest(slots) == *digest;
+    if is_comparison && (followed.slot < *slots.end() || reply.has_equal_digest) {
         return Ok(reply);
     }
     if state.count_inherited_hashes() > 0 {
@@ -164,7 +165,10 @@ async fn send_landings<H: Host>(
     }
     let mut pages = PageSender::new(host, stream, request, incarnation);
     pages.offer_outcomes().await?;
-    pages.send_remaining_outcomes().await.map(|()| reply)
+    pages.send_remaining_outcomes().await?;
+    // It covers the landings that were dropped meanwhile.
+    reply.status.retention_watermark = reply.status.retention_watermark.max(host.get_view().retention_watermark);
+    Ok(reply)
 }
 
 /// No rule relies on the reply, so the log need not sync the requester's incarnation.

@@ -21,6 +21,9 @@ impl<W> Intent<W> {
             !context.shared.is_active || !self.is_unfinished() || self.advance_voting(context, answers);
         if let Stage::Finished(finished) = &self.stage {
             is_retained = !context.poll_linger() || !finished.is_synced(context);
+            if let Some(undecided) = &mut self.undecided {
+                is_retained |= !undecided.poll_attribution(context, &finished.outcome);
+            }
             if let Some(answer) = self.advance_finished(context) {
                 self.answer_members(context, answer, answers);
             }

@@ -5,7 +5,6 @@ mod members;
 mod reservations;
 
 use quorate_rules::{Close, IntentKind, Proposal, Record, RefusedRequest};
-use quorate_spending::Reservations;
 use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome};
 use quorate_wire::{CloseQuery, Lookup};
 use smallvec::SmallVec;
@@ -14,7 +13,7 @@ use super::compact::CompactMessages;
 use super::context::Context;
 use super::finished::Finished;
 use super::timer::{Timer, Timers};
-use super::voting::{Candidate, Voting, VotingPool};
+use super::voting::{Candidate, UndecidedReservations, Voting, VotingPool};
 use super::{Event, OutcomeSource};
 
 pub(super) struct Client<W> {
@@ -67,8 +66,7 @@ pub(super) struct Intent<W> {
     reporting_peers: ExecutorSet,
     /// A client has got `pending` although the outcome was known here.
     has_missed_answer: bool,
-    /// The reservations of the landing that the grant of a higher claim may still release.
-    undecided: Option<Box<Reservations>>,
+    undecided: Option<Box<UndecidedReservations>>,
 }
 
 impl<W> Intent<W> {
@@ -113,6 +111,9 @@ impl<W> Intent<W> {
     }
 
     pub fn handle_lookup(&mut self, context: &mut Context, stored: Option<Outcome>) {
+        if let Some((undecided, outcome)) = self.undecided.as_mut().zip(stored.as_ref()) {
+            undecided.apply_attribution(context, outcome);
+        }
         let Some(lookup) = &mut self.lookup else { return };
         lookup.count -= 1;
         let Some(lookup) = self.lookup.take_if(|lookup| lookup.count == 0 || stored.is_some()) else { return };

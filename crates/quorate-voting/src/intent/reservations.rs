@@ -12,7 +12,7 @@ impl<W> Intent<W> {
     pub(super) fn find_reservations(&mut self) -> Option<&mut Reservations> {
         match &mut self.stage {
             Stage::Voting(voting) => Some(voting.get_reservations_mut()),
-            Stage::Finished(_) => self.undecided.as_deref_mut(),
+            Stage::Finished(_) => self.undecided.as_mut().map(|undecided| &mut undecided.reservations),
         }
     }
 

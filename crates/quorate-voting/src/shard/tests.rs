@@ -17,6 +17,10 @@ impl SharedQueries for EmptyStore {
         None
     }
 
+    fn get_hidden_slot(&self) -> Slot {
+        0
+    }
+
     fn get_spending(&self) -> &SpendingMeter {
         &self.0
     }

@@ -5,13 +5,15 @@
 //! of a cap the most central executor is first instead, so that concurrent intents take the rest in one order.
 
 mod batch;
+mod settlement;
 
 use quorate_rules::{ClaimNumber, IntentKind};
-use quorate_spending::{AccountsLock, Headroom, Reservations};
-use quorate_types::{BuiltTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome, RefusalReason};
+use quorate_spending::{AccountsLock, Headroom};
+use quorate_types::{BuiltTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason};
 use quorate_wire::{Claim, Message, Reservation, VoteCheck};
 use smallvec::SmallVec;
 
+pub use self::settlement::UndecidedReservations;
 use super::candidates::Candidate;
 use super::records::Records;
 use super::{Voting, relay};
@@ -505,54 +507,5 @@ impl Voting {
         // Without a grant, the ledger has not seen the certified bytes.
         let is_unsent = self.certificate.is_some() && !claims.proposals.is_empty();
         is_short.then_some(RefusalReason::PeriodLimitExceeded).or(is_unsent.then_some(RefusalReason::QuorumTimeout))
-    }
-
-    /// Returns the known claims of the version that a certificate or a peer's report names. They give the charge of a landing
-    /// that this executor has not built.
-    pub(super) fn iter_landed_claims(&self) -> impl Iterator<Item = &Claim> {
-        let certified = self.certificate.map(|certificate| VoteCheck::new(&certificate.version));
-        let check = certified.or_else(|| self.exchange.find_reported_check(&self.candidates));
-        self.claims.proposals.iter().filter(move |known| Some(known.check) == check).map(|known| &known.claim)
-    }
-
-    /// Spends the units of a landing for which this executor has reserved nothing, if it knows of only one claim.
-    fn adopt_landed_claim(&self, context: &mut Context, outcome: &Outcome) {
-        let ([proposal], Some(_)) = (&self.claims.proposals[..], outcome.get_signature()) else { return };
-        let counted = self.records.reservations.get_tally().iter_reservations().map(|row| row.1);
-        let mut numbers = counted.chain(self.exchange.iter_reservations().map(|row| row.2));
-        if numbers.all(|number| number == proposal.number)
-            && let Some(claim) = self.iter_landed_claims().next()
-        {
-            let expiry_slot = outcome.slot + context.shared.cluster.settings.lifetime_slots;
-            context.shared.settlements.adopt_claim(claim, outcome.details.execution.error.is_some(), expiry_slot);
-        }
-    }
-
-    /// Settles the reservations by `outcome`. Returns those that stay undecided while late messages are expected.
-    pub fn settle_reservations(&mut self, context: &mut Context, outcome: &Outcome) -> Option<Box<Reservations>> {
-        if self.records.reservations.is_empty() {
-            self.adopt_landed_claim(context, outcome);
-            return None;
-        }
-        for (sender, check, number) in self.exchange.iter_reservations() {
-            self.records.reservations.count_peer(&context.shared.cluster.quorums, sender, check, number);
-        }
-        // Requests that differ only in their tokens or labels have one signature.
-        let (certified, details) =
-            (self.certificate.map(|certificate| VoteCheck::new(&certificate.version)), &outcome.details);
-        let has_other_request = |check| {
-            let request = self.candidates.find_by_check(check).map(|candidate| &candidate.request);
-            request.is_some_and(|request| {
-                details.token.is_some_and(|token| request.token != Some(token))
-                    || details.metadata != Default::default() && details.metadata != request.metadata
-            })
-        };
-        self.records.reservations.release_versions(&mut context.shared.settlements, |check| {
-            certified.map_or_else(|| has_other_request(check), |certified| certified != check)
-        });
-        let has_higher_claim = self.claims.has_higher_claim(&self.records);
-        let reservations = &mut self.records.reservations;
-        reservations.apply_outcome(&mut context.shared.settlements, outcome, has_higher_claim);
-        (!reservations.is_empty()).then(|| Box::new(std::mem::take(reservations)))
     }
 }

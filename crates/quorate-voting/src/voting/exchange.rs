@@ -26,6 +26,8 @@ pub struct Exchange {
     is_quorum_reported: bool,
     /// How many ballots of each peer this executor has relayed.
     relayed_counts: [u8; MAX_EXECUTOR_COUNT],
+    /// The version whose landing a matched report has named. It is kept only if the intent has several requests.
+    landed_check: Option<VoteCheck>,
 }
 
 impl Exchange {
@@ -97,7 +99,7 @@ impl Exchange {
     /// Returns the version that such a report names.
     pub fn find_reported_check(&self, candidates: &Candidates) -> Option<VoteCheck> {
         let is_report = |message: &&CompactMessage| matches!(message.content, CompactContent::Outcome(report) if candidates.find_by_tag(report.request_tag).is_some());
-        self.unmatched.iter().find(is_report).map(|message| message.check)
+        self.landed_check.or_else(|| self.unmatched.iter().find(is_report).map(|message| message.check))
     }
 
     /// Returns whether the votes of `round`, readable or not, name more than one version.
@@ -176,6 +178,7 @@ impl Exchange {
                         return true;
                     };
                     let slot = candidate.request.pinned_slot + u64::from(slot_offset);
+                    self.landed_check = candidates.is_contested().then_some(check);
                     outcome = Some(candidate.to_outcome(built.signature, BlockTime { slot, time_ms }, voters));
                     false
                 }

@@ -29,6 +29,7 @@ use self::build_plan::BuildPlan;
 pub(super) use self::candidates::Candidate;
 use self::candidates::Candidates;
 use self::claims::Claims;
+pub(super) use self::claims::UndecidedReservations;
 use self::exchange::Exchange;
 use self::policy::{Choice, Policy};
 pub(super) use self::pool::VotingPool;

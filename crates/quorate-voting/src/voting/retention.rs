@@ -31,6 +31,10 @@ impl Voting {
         if let Some(proposal) = accepted.filter(|_| has_ended && !is_removed) {
             context.effects.doubtful_blocks.push(proposal.value.block);
         }
+        // The shard has then got every landing through the expiry, so no version has landed.
+        if has_ended && context.queries.get_hidden_slot() < bound_slot {
+            self.records.reservations.release_versions(&mut context.shared.settlements, |_| true);
+        }
         if !has_ended {
             if self.records.is_closed() {
                 self.termination.await_members(context, awaited & context.shared.cluster.peers);

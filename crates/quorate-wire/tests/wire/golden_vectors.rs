@@ -339,6 +339,7 @@ fn encodings_match_the_golden_vectors() {
         is_witness: true,
         first_witnessed_pin: 19,
         start_watermark: 20,
+        has_equal_digest: true,
     };
     let (request_hash, action_hash) = create_request().compute_hashes();
     encodings.extend([

@@ -48,6 +48,8 @@ const PHASE_SEED_PERIOD: u64 = 7;
 /// Of this many consecutive seeds, the first few have batches.
 const BATCH_SEED_PERIOD: u64 = 11;
 const BATCH_SEED_COUNT: u64 = 4;
+/// Every seed that is a multiple of this number has requests with equal bytes on two pins.
+const EQUAL_BYTES_SEED_PERIOD: u64 = 4;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
@@ -74,6 +76,9 @@ pub(super) struct Generator {
 impl Scenario {
     pub fn generate(seed: u64) -> Self {
         let mut scenario = Self::generate_without_batches(seed);
+        if seed.is_multiple_of(EQUAL_BYTES_SEED_PERIOD) {
+            scenario.add_equal_bytes();
+        }
         if seed % BATCH_SEED_PERIOD < BATCH_SEED_COUNT {
             scenario.add_batches();
         }

@@ -3,6 +3,7 @@
 mod batches;
 mod cap_changes;
 mod episodes;
+mod equal_bytes;
 mod generator;
 mod phases;
 mod replacements;

@@ -1,11 +1,7 @@
 //! A cap holds, and its remainder stays usable, while quorums change and disks are lost.
 
-use std::num::NonZeroU8;
-
-use quorate_simulator::{
-    ChainSettings, FaultId, FaultKind, MS, Pin, SECOND, SHORT_LIFETIME_PRICE, Settings, Trigger, World,
-};
-use quorate_types::{Answer, ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags};
+use quorate_simulator::{ChainSettings, FaultId, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
+use quorate_types::{ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags};
 
 use crate::cap_claims::{create_capped_trigger, start_capped_world, sum_transfers};
 use crate::fixture::*;
@@ -193,31 +189,6 @@ fn voter_that_was_cut_off_past_the_retention_drops_its_units_while_a_peer_is_dow
     await_exact_usage(&mut world);
     world.apply_fault(FaultKind::Kill.with_targets([D]));
     fill_cap(&mut world, 9, 100, &[A, B, C]);
-}
-
-/// The first request gets reservations. The second has expired, so if its hash is preferred, nobody votes.
-#[test]
-fn reservation_without_a_vote_is_released_at_the_end_of_the_retention() {
-    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false, priority: Priority::Normal };
-    let mut unvoted_count = 0;
-    for (pin_offset, intent_number) in (-3..0).flat_map(|offset| (0..8).map(move |number| (offset, number))) {
-        // With short slots, the retention ends before the window.
-        let settings = Settings { slot_us: 50 * MS, lifetime_slots: 4, retention_slots: Some(8), ..create_settings() };
-        let mut world = start_capped_world(settings, 100);
-        let trigger = Trigger { flags, window_ms: 2_000, ..create_capped_trigger(&world, intent_number, A) };
-        let call = world.fire_trigger(&Trigger { pin: Pin::Default(pin_offset), ..trigger });
-        let compute_unit_price = NonZeroU8::new(SHORT_LIFETIME_PRICE);
-        world.fire_trigger(&Trigger { compute_unit_price, pin: Pin::First { is_unchanged: false }, ..trigger });
-        world.run_for(100 * MS);
-        if world.get_history().intents[&call.key].votes.is_empty() && list_usage(&world)[A].1 > 0 {
-            unvoted_count += 1;
-            assert!(world.wait_until(10 * SECOND, |world| world.get_result(call).is_some()));
-            assert!(matches!(world.get_result(call), Some(Answer::OutsideRetention)));
-            await_exact_usage(&mut world);
-        }
-        finish_run(&mut world);
-    }
-    assert!(unvoted_count > 0, "no pin_offset and intent_number gave a reservation without a vote");
 }
 
 #[test]

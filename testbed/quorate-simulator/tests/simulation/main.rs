@@ -9,6 +9,7 @@ mod builds;
 mod cap_changes;
 mod cap_claims;
 mod cap_faults;
+mod cap_settlements;
 mod chain;
 mod checkers;
 mod checkpoints;
