@@ -3,7 +3,8 @@
 
 A machine takes its roles from the lists that name it. The ledger's machine creates the cluster, checks the run and
 prints the result. The machines exchange only files, through HTTP without authentication, so use a private test
-network. The workload's faults are not applied.
+network. The workload's faults are not applied. After a fault of your own has killed an executor's machine, repeat
+its command with --resume.
 """
 
 import argparse
@@ -14,10 +15,10 @@ import os
 import re
 import shutil
 import socket
+import struct
 import subprocess
 import sys
 import tarfile
-import tempfile
 import threading
 import time
 import tomllib
@@ -29,6 +30,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 FILE_PORT, SUBMISSION_PORT, FEED_PORT, RPC_PORT, RECEIVER_PORT, RELAY_PORT = 9100, 8897, 8898, 8899, 9897, 9898
+CLOCK_PORT, CLOCK_SAMPLE_COUNT = 9101, 200
 TIMEOUT_S = 180
 POLL_INTERVAL_S = 0.2
 # The generators connect within this time.
@@ -56,8 +58,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--warmup-s", type=float, default=3)
     parser.add_argument("--executor-argument", action="append", default=[], help="as in --executor-argument=--cpus=0-6")
+    parser.add_argument("--setting", action="append", default=[], help="as in --setting transport.mtu_bytes=9000")
+    parser.add_argument("--receiver-argument", action="append", default=[], help="for `quorate ledger-receiver`")
+    parser.add_argument("--set-clock", action="store_true", help="steps this machine's clock to the ledger's; needs root")
+    parser.add_argument("--resume", action="store_true", help="starts this machine's servers again, in the same run")
+    parser.add_argument("--no-check", action="store_true", help="keeps the ledger's files for `quorate check --timeline`")
     parser.add_argument("--clock-tolerance-ms", type=int, default=0, help="see `quorate check --help`")
-    parser.add_argument("--data-dir", required=True, type=Path, help="the run deletes what it writes here")
+    parser.add_argument("--data-dir", required=True, type=Path, help="the run replaces and then deletes `run-HOST` in it")
     parser.add_argument("--output-dir", required=True, type=Path, help="gets the logs and the report")
     arguments = parser.parse_args()
     arguments.generators = [
@@ -97,6 +104,31 @@ def read_stolen_s() -> float:
 
 def sleep_until(unix_time_s: float) -> None:
     time.sleep(max(0.0, unix_time_s - time.time()))
+
+
+def serve_clock(address: str) -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind((address, CLOCK_PORT))
+        while True:
+            request, source = server.recvfrom(8)
+            server.sendto(request + struct.pack("q", time.time_ns()), source)
+
+
+def set_clock(server_address: str) -> None:
+    """Step the clock by its offset in the fastest round trip to `serve_clock`."""
+    samples = []
+    with socket.socket(type=socket.SOCK_DGRAM) as client:
+        client.connect((server_address, CLOCK_PORT))
+        client.settimeout(TIMEOUT_S / CLOCK_SAMPLE_COUNT)
+        for _ in range(CLOCK_SAMPLE_COUNT):
+            client.send(struct.pack("q", time.time_ns()))
+            with suppress(TimeoutError):
+                sent_ns, server_ns = struct.unpack("qq", client.recv(16))
+                received_ns = time.time_ns()
+                samples.append((received_ns - sent_ns, server_ns - (sent_ns + received_ns) // 2))
+    if not samples:
+        raise RuntimeError(f"no reply from the clock at {server_address}:{CLOCK_PORT}")
+    time.clock_settime_ns(time.CLOCK_REALTIME, time.time_ns() + min(samples)[1])
 
 
 class Machine:
@@ -162,7 +194,7 @@ class Machine:
         return [self.download_file(f"{file_prefix}-{host}") for host in self.addresses]
 
     def start_process(self, name: str, *command_arguments: object) -> subprocess.Popen[bytes]:
-        log = self.stack.enter_context((self.arguments.output_dir / f"{name}.log").open("wb"))
+        log = self.stack.enter_context((self.arguments.output_dir / f"{name}.log").open("ab" if self.arguments.resume else "wb"))
         command = [str(each) for each in (self.arguments.binary.resolve(), *command_arguments)]
         process = subprocess.Popen(command, cwd=self.directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.stack.callback(process.wait)
@@ -182,6 +214,7 @@ class Machine:
             lines += [f"[regions.{region}]", f"ledger_rtt_ms = {entry['ledger_rtt_ms']}", f"machines = [{machines}]"]
         for link in self.topology.get("link", []):
             lines += ["[[link]]", f"regions = {json.dumps(link['regions'])}", f"rtt_ms = {link['rtt_ms']}"]
+        lines += ["[settings]", *self.arguments.setting]
         lines += ["[[token]]", 'name = "bot"', 'scopes = ["submit", "read"]', "max_requests_per_s = 10000000"]
         lines += ['max_priority = "high"']
         if self.read_load_table().get("has_caps"):
@@ -199,6 +232,7 @@ class Machine:
         handler = partial(FileHandler, directory=str(self.directory / "files"))
         server = http.server.ThreadingHTTPServer((self.address, FILE_PORT), handler)
         threading.Thread(target=server.serve_forever, daemon=True).start()
+        threading.Thread(target=serve_clock, args=[self.address], daemon=True).start()
         ports = {"submission": SUBMISSION_PORT, "feed": FEED_PORT, "rpc": RPC_PORT}
         self.processes["ledger"] = self.start_process(
             "ledger",
@@ -222,6 +256,7 @@ class Machine:
             f"receiver-{name}",
             *("ledger-receiver", "--verify-signatures=false", f"--submission-address={receiver}"),
             f"--ledger-address={self.ledger_address}:{SUBMISSION_PORT}",
+            *self.arguments.receiver_argument,
         )
         values = {"data_dir": str(self.directory / "cluster/data" / name), "submission_address": receiver}
         if relays:
@@ -230,13 +265,20 @@ class Machine:
         text = config_path.read_text()
         for key, value in values.items():
             text = re.sub(rf"^{key} = .*$", f"{key} = {json.dumps(value)}", text, flags=re.MULTILINE)
-        config_path.write_text(text)
+        if not self.arguments.resume:
+            config_path.write_text(text)
+            # The installation must survive a power loss.
+            os.sync()
         extra_arguments = self.arguments.executor_argument
         self.processes[name] = self.start_process(name, "executor", f"--config={config_path}", *extra_arguments)
 
-    def start_servers(self) -> None:
+    def install_cluster(self) -> None:
         with tarfile.open(fileobj=io.BytesIO(self.download_file("cluster.tgz"))) as archive:
             archive.extractall(self.directory)
+        if self.arguments.set_clock and self.arguments.host != self.arguments.ledger:
+            set_clock(self.ledger_address)
+
+    def start_servers(self) -> None:
         if self.arguments.host in self.arguments.relays:
             name = f"relay-{self.arguments.host}"
             self.processes[name] = self.start_process(
@@ -312,6 +354,8 @@ class Machine:
         host, is_ledger = self.arguments.host, self.arguments.host == self.arguments.ledger
         if is_ledger:
             self.create_cluster()
+        if not self.arguments.resume:
+            self.install_cluster()
         self.start_servers()
         self.upload_file(f"started-{host}", b"1")
         if is_ledger:
@@ -331,16 +375,19 @@ class Machine:
         if not is_ledger:
             return 0
         self.wait_for_machines("stopped")
-        return self.check_run()
+        return 0 if self.arguments.no_check else self.check_run()
 
 
 def main() -> int:
     arguments = parse_arguments()
-    for path in (arguments.data_dir, arguments.output_dir):
+    directory = arguments.data_dir.resolve() / f"run-{arguments.host}"
+    if not arguments.resume:
+        shutil.rmtree(directory, ignore_errors=True)
+    for path in (directory, arguments.output_dir):
         path.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
-        directory = Path(tempfile.mkdtemp(dir=arguments.data_dir)).resolve()
-        stack.callback(shutil.rmtree, directory)
+        if not (arguments.no_check and arguments.host == arguments.ledger):
+            stack.callback(shutil.rmtree, directory)
         machine = Machine(arguments, directory, stack)
         try:
             return machine.run_workload()

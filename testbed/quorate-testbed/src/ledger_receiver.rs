@@ -15,6 +15,9 @@ pub struct Arguments {
     /// The ledger's --submission-address. The ledger needs this machine's address as a --receiver-ip.
     #[arg(long)]
     ledger_address: SocketAddr,
+    /// The largest IP packet to the ledger. The path must carry it unfragmented.
+    #[arg(long, default_value_t = 1400)]
+    mtu_bytes: u16,
     /// The number of signature verification threads [default: half of the cores; at most 12]
     #[arg(long)]
     verifier_count: Option<NonZeroU8>,
@@ -27,7 +30,7 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let verifier_count =
         arguments.verifier_count.map_or_else(settings::get_default_verifier_count, |count| count.get().into());
-    RemoteReceiver::bind(arguments.submission_address, arguments.ledger_address)?.run(
+    RemoteReceiver::bind(arguments.submission_address, arguments.ledger_address, arguments.mtu_bytes)?.run(
         verifier_count,
         arguments.verify_signatures,
         &AtomicBool::new(false),

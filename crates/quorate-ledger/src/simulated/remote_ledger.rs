@@ -13,15 +13,15 @@ use quorate_types::{Ownership, Slot};
 use super::deadline_send::{SendStatus, send_before_deadline};
 use super::socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
 use super::subscription::{self, FeedStream};
-use super::wire::{Datagram, Hello, Ping, Receipt, SUBMISSION_BYTES, count_fragments, split_transaction};
+use super::wire::{
+    Datagram, Hello, Ping, Receipt, SUBMISSION_BYTES, compute_datagram_bytes, count_fragments, split_transaction,
+};
 use crate::{Block, SendFailure, SendReport, StateMessage, Submission};
 
 /// The most submissions in one system call: generic segmentation offload (GSO) takes at most 65,507 bytes.
 const MAX_SEGMENT_COUNT: usize = 65_507 / SUBMISSION_BYTES;
 /// A busy executor reads its receipts once per millisecond, so one read must take all that have arrived.
 const MAX_RECEIVE_CALL_COUNT: usize = 16;
-/// The headers of IPv6 and UDP.
-const PACKET_HEADER_BYTES: usize = 48;
 /// The kernel doubles it. A write fails beyond that, so copies wait in this machine's transmit queue for at most 4 ms
 /// at 1 Gbit/s, whatever `net.core.wmem_default` is.
 const SOCKET_SEND_BUFFER_BYTES: i32 = 256 << 10;
@@ -79,8 +79,7 @@ impl RemoteLedger {
 
     /// As [`Self::connect`]. A datagram holds as many submissions as fit an IP packet of `mtu_bytes`, and at least one.
     pub fn connect_with_mtu(addresses: LedgerAddresses, sender_index: u8, mtu_bytes: u16) -> io::Result<Self> {
-        let payload_bytes = usize::from(mtu_bytes).saturating_sub(PACKET_HEADER_BYTES);
-        let datagram_bytes = (payload_bytes / SUBMISSION_BYTES).max(1) * SUBMISSION_BYTES;
+        let datagram_bytes = compute_datagram_bytes(mtu_bytes);
         let socket = DatagramSocket::bind(get_wildcard_address(addresses.submission))?;
         socket.set_option(libc::SOL_SOCKET, libc::SO_SNDBUF, SOCKET_SEND_BUFFER_BYTES)?;
         // The kernel splits each write into datagrams of this size.

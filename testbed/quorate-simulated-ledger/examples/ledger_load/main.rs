@@ -181,7 +181,7 @@ fn main() -> Result<()> {
 /// Returns the addresses that the senders use in turn. The receivers run until the process ends.
 fn start_receivers(ledger: LedgerAddresses, receiver_count: usize) -> Result<Vec<LedgerAddresses>> {
     let start_receiver = |_| {
-        let receiver = RemoteReceiver::bind(SocketAddr::new(ledger.submission.ip(), 0), ledger.submission)?;
+        let receiver = RemoteReceiver::bind(SocketAddr::new(ledger.submission.ip(), 0), ledger.submission, 0)?;
         let submission = receiver.get_address()?;
         std::thread::spawn(move || receiver.run(RECEIVER_VERIFIER_COUNT, true, &AtomicBool::new(false)));
         Ok(LedgerAddresses { submission, ..ledger })

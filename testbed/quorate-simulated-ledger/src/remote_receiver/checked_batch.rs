@@ -5,7 +5,7 @@
 //! dates an arrival, so the receiver's need not agree with it.
 
 use bytes::{Buf, BufMut};
-use quorate_ledger::wire::{SUBMISSION_BYTES, take_array};
+use quorate_ledger::wire::take_array;
 use quorate_transaction::{Address, Hash};
 use quorate_types::IntentKey;
 
@@ -17,17 +17,16 @@ const HEADER: &[u8] = b"\xffcheck1";
 
 pub struct CheckedBatch {
     bytes: Vec<u8>,
+    max_bytes: usize,
     previous_fee_payer: Address,
 }
 
-impl Default for CheckedBatch {
-    fn default() -> Self {
-        Self { bytes: HEADER.to_vec(), previous_fee_payer: Address::default() }
-    }
-}
-
 impl CheckedBatch {
-    /// Appends `submission`, unless that makes a batch of several larger than a submission. Returns whether it did.
+    pub fn new(max_bytes: usize) -> Self {
+        Self { bytes: HEADER.to_vec(), max_bytes, previous_fee_payer: Address::default() }
+    }
+
+    /// Appends `submission`, unless that makes a batch of several larger than `max_bytes`. Returns whether it did.
     pub fn try_push(&mut self, tag: IntentKey, submission: &CheckedSubmission, now_ns: u64) -> bool {
         let (CheckedSubmission { arrival, blockhash }, length) = (submission, self.bytes.len());
         let held_us = now_ns.saturating_sub(arrival.arrived_at_ns) / 1000;
@@ -36,7 +35,7 @@ impl CheckedBatch {
         self.bytes.put_u8(blockhash.is_some().into());
         blockhash.inspect(|blockhash| self.bytes.put_slice(blockhash.as_ref()));
         arrival.encode(&self.previous_fee_payer, &mut self.bytes);
-        let fits = length == HEADER.len() || self.bytes.len() <= SUBMISSION_BYTES;
+        let fits = length == HEADER.len() || self.bytes.len() <= self.max_bytes;
         if fits {
             self.previous_fee_payer = arrival.fee_payer;
         } else {

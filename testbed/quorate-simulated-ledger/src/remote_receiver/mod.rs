@@ -17,7 +17,7 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Context, Result};
 pub(crate) use checked_batch::CheckedBatch;
 use hashbrown::HashMap;
-use quorate_ledger::wire::Datagram;
+use quorate_ledger::wire::{Datagram, compute_datagram_bytes};
 use quorate_ledger::{DatagramSocket, get_unix_time_ns};
 
 use self::upstreams::Upstreams;
@@ -28,15 +28,17 @@ use crate::pipeline::{BatchSender, ReplyTarget, VerifiedBatch};
 pub struct RemoteReceiver {
     socket: Arc<DatagramSocket>,
     upstreams: Arc<Upstreams>,
+    datagram_bytes: usize,
 }
 
 impl RemoteReceiver {
-    /// The ledger need not be running.
-    pub fn bind(submission_address: SocketAddr, ledger_address: SocketAddr) -> Result<Self> {
+    /// The ledger need not be running. A datagram to it fills an IP packet of `mtu_bytes`, or else the size of a submission.
+    pub fn bind(submission_address: SocketAddr, ledger_address: SocketAddr, mtu_bytes: u16) -> Result<Self> {
         let socket = DatagramSocket::bind(submission_address)
             .with_context(|| format!("cannot bind submission_address={submission_address}"))?;
         let socket = Arc::new(socket);
-        Ok(Self { upstreams: Upstreams::new(socket.clone(), ledger_address), socket })
+        let upstreams = Upstreams::new(socket.clone(), ledger_address);
+        Ok(Self { upstreams, socket, datagram_bytes: compute_datagram_bytes(mtu_bytes) })
     }
 
     pub fn get_address(&self) -> Result<SocketAddr> {
@@ -66,14 +68,14 @@ impl RemoteReceiver {
 
     fn forward_batch(&self, VerifiedBatch { batch, submissions }: VerifiedBatch) {
         let (mut batches_by_source, now_ns) = (HashMap::new(), get_unix_time_ns());
+        let create_batch = || CheckedBatch::new(self.datagram_bytes);
         for (entry, submission) in batch.entries.iter().zip(&submissions) {
             let ReplyTarget::Datagram { request, tag } = &entry.reply_target else {
                 unreachable!("it has no JSON-RPC")
             };
-            let (_, checked) =
-                batches_by_source.entry(request.addr).or_insert_with(|| (request, CheckedBatch::default()));
+            let (_, checked) = batches_by_source.entry(request.addr).or_insert_with(|| (request, create_batch()));
             while !checked.try_push(*tag, submission, now_ns) {
-                self.upstreams.forward_datagram(request, std::mem::take(checked).as_bytes());
+                self.upstreams.forward_datagram(request, std::mem::replace(checked, create_batch()).as_bytes());
             }
         }
         for (request, checked) in batches_by_source.values() {

@@ -14,10 +14,12 @@ use quorate_types::{GroupId, PartitionMap};
 use crate::fixture::*;
 
 /// Returns a client with large datagrams, behind a receiver that runs until the process ends.
-fn connect_through_receiver(fixture: &Fixture) -> RemoteLedger {
+fn connect_through_receiver(fixture: &Fixture, receiver_mtu_bytes: u16) -> RemoteLedger {
     let addresses = fixture.ledger.get_addresses();
-    let receiver =
-        Arc::new(RemoteReceiver::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), addresses.submission).unwrap());
+    let receiver = Arc::new(
+        RemoteReceiver::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), addresses.submission, receiver_mtu_bytes)
+            .unwrap(),
+    );
     let submission = receiver.get_address().unwrap();
     std::thread::spawn(move || receiver.run(2, true, &AtomicBool::new(false)));
     RemoteLedger::connect_with_mtu(LedgerAddresses { submission, ..addresses }, SENDER_INDEX, 60_000).unwrap()
@@ -35,7 +37,7 @@ fn every_port_gives_the_same_verdicts_and_records() {
     let fixture = Fixture::start(FROZEN_SLOT_MS);
     let mut fixture = fixture.restart(|settings| settings.receiver_ips = vec![Ipv4Addr::LOCALHOST.into()]);
     let direct_client = RemoteLedger::connect_with_mtu(fixture.ledger.get_addresses(), SENDER_INDEX, 9000).unwrap();
-    let clients = [connect_through_receiver(&fixture), connect_through_receiver(&fixture), direct_client];
+    let clients = [connect_through_receiver(&fixture, 0), connect_through_receiver(&fixture, 9000), direct_client];
     let (valid, slot) =
         (Vec::from_iter((0..100).map(|index| create_transaction(index, INITIAL_SLOT))), INITIAL_SLOT + 1);
     let (mut forged, expired) = (valid[0].clone(), create_transaction(100, 1));
@@ -100,7 +102,7 @@ fn feed_relay_serves_the_same_blocks_from_one_subscription_per_group() {
 #[test]
 fn ledger_ignores_the_checks_of_a_receiver_that_it_was_not_given() {
     let fixture = Fixture::start(FROZEN_SLOT_MS);
-    let (client, transaction) = (connect_through_receiver(&fixture), create_transaction(0, INITIAL_SLOT));
+    let (client, transaction) = (connect_through_receiver(&fixture, 0), create_transaction(0, INITIAL_SLOT));
     client.send_transactions(&[Submission { tag: create_key(0), bytes: &transaction, deadline_us: 1 }], &|| 0);
     (0..100).for_each(|_| wait_for_probe_reply(&client));
     fixture.land_transaction(&transaction);

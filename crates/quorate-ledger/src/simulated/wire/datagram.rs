@@ -24,6 +24,8 @@ pub const SUBMISSION_BYTES: usize = 21 + MAX_TRANSACTION_BYTES + SEND_TIME_BYTES
 /// The most receipts in one datagram, which is then no larger than a submission.
 pub const MAX_RECEIPT_COUNT: usize = (SUBMISSION_BYTES - 3) / (16 + Verdict::ENCODED_BYTES + TIME_BYTES);
 
+/// The headers of IPv6 and UDP.
+const PACKET_HEADER_BYTES: usize = 48;
 const SUBMISSION_KIND: u8 = 1;
 const PING_KIND: u8 = 3;
 const PONG_KIND: u8 = 4;
@@ -35,6 +37,11 @@ const TIME_BYTES: usize = 6;
 const SEND_TIME_BYTES: usize = 4;
 const PROBE_PADDING_BYTES: usize = SUBMISSION_BYTES - 10;
 const PING_PADDING_BYTES: usize = 16;
+
+/// Returns the size of as many submissions as fit an IP packet of `mtu_bytes`, and of at least one.
+pub fn compute_datagram_bytes(mtu_bytes: u16) -> usize {
+    (usize::from(mtu_bytes).saturating_sub(PACKET_HEADER_BYTES) / SUBMISSION_BYTES).max(1) * SUBMISSION_BYTES
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {

@@ -10,7 +10,8 @@ mod verdict;
 use bytes::Buf;
 
 pub use datagram::{
-    Datagram, MAX_RECEIPT_COUNT, Ping, Receipt, SUBMISSION_BYTES, get_part_bytes, measure_send_stall_us, set_send_time,
+    Datagram, MAX_RECEIPT_COUNT, Ping, Receipt, SUBMISSION_BYTES, compute_datagram_bytes, get_part_bytes,
+    measure_send_stall_us, set_send_time,
 };
 pub use feed::{FRAME_HEADER_BYTES, FeedFrame, MAX_FRAME_BYTES, get_frame_length, read_frame, read_frame_bytes};
 pub use fragments::{FragmentAssembler, count_fragments, split_transaction};
