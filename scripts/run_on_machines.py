@@ -60,11 +60,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--executor-argument", action="append", default=[], help="as in --executor-argument=--cpus=0-6")
     parser.add_argument("--setting", action="append", default=[], help="as in --setting transport.mtu_bytes=9000")
     parser.add_argument("--receiver-argument", action="append", default=[], help="for `quorate ledger-receiver`")
-    parser.add_argument("--set-clock", action="store_true", help="steps this machine's clock to the ledger's; needs root")
+    parser.add_argument(
+        "--set-clock", action="store_true", help="steps this machine's clock to the ledger's; needs root"
+    )
     parser.add_argument("--resume", action="store_true", help="starts this machine's servers again, in the same run")
-    parser.add_argument("--no-check", action="store_true", help="keeps the ledger's files for `quorate check --timeline`")
+    parser.add_argument(
+        "--no-check", action="store_true", help="keeps the ledger's files for `quorate check --timeline`"
+    )
     parser.add_argument("--clock-tolerance-ms", type=int, default=0, help="see `quorate check --help`")
-    parser.add_argument("--data-dir", required=True, type=Path, help="the run replaces and then deletes `run-HOST` in it")
+    parser.add_argument(
+        "--data-dir", required=True, type=Path, help="the run replaces and then deletes `run-HOST` in it"
+    )
     parser.add_argument("--output-dir", required=True, type=Path, help="gets the logs and the report")
     arguments = parser.parse_args()
     arguments.generators = [
@@ -194,7 +200,9 @@ class Machine:
         return [self.download_file(f"{file_prefix}-{host}") for host in self.addresses]
 
     def start_process(self, name: str, *command_arguments: object) -> subprocess.Popen[bytes]:
-        log = self.stack.enter_context((self.arguments.output_dir / f"{name}.log").open("ab" if self.arguments.resume else "wb"))
+        log = self.stack.enter_context(
+            (self.arguments.output_dir / f"{name}.log").open("ab" if self.arguments.resume else "wb")
+        )
         command = [str(each) for each in (self.arguments.binary.resolve(), *command_arguments)]
         process = subprocess.Popen(command, cwd=self.directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.stack.callback(process.wait)
@@ -225,8 +233,8 @@ class Machine:
     def read_load_table(self) -> dict[str, Any]:
         return dict(tomllib.loads(self.arguments.workload.read_text()).get("load", {}))
 
-    def create_cluster(self) -> None:
-        """Start the file server and the ledger, and publish the cluster's directory."""
+    def create_cluster(self) -> http.server.HTTPServer:
+        """Start the file server and the ledger, and publish the cluster's directory. Return the file server."""
         (self.directory / "files").mkdir()
         http.server.ThreadingHTTPServer.request_queue_size = 256
         handler = partial(FileHandler, directory=str(self.directory / "files"))
@@ -248,6 +256,7 @@ class Machine:
         with tarfile.open(fileobj=archive, mode="w:gz", compresslevel=1) as output:
             output.add(self.directory / "created", "cluster")
         self.upload_file("cluster.tgz", archive.getvalue())
+        return server
 
     def start_executor(self, group: int, name: str) -> None:
         """Start the executor behind a receiver of its own, which sends the ledger a seventh of the bytes."""
@@ -328,8 +337,8 @@ class Machine:
 
     def check_run(self) -> int:
         cpus: dict[str, float] = {}
-        for content in self.wait_for_machines("finished"):
-            cpus |= json.loads(content)
+        for host in self.addresses:
+            cpus |= json.loads((self.directory / "files" / f"finished-{host}").read_text())
         report_path, log_path = (self.arguments.output_dir.resolve() / name for name in ("report.json", "check.log"))
         report_path.unlink(missing_ok=True)
         exit_code = self.start_process(
@@ -352,8 +361,7 @@ class Machine:
 
     def run_workload(self) -> int:
         host, is_ledger = self.arguments.host, self.arguments.host == self.arguments.ledger
-        if is_ledger:
-            self.create_cluster()
+        server = self.create_cluster() if is_ledger else None
         if not self.arguments.resume:
             self.install_cluster()
         self.start_servers()
@@ -372,9 +380,15 @@ class Machine:
         self.upload_file(f"finished-{host}", json.dumps(cpus).encode())
         self.wait_for_machines("finished")
         self.upload_file(f"stopped-{host}", b"1")
-        if not is_ledger:
+        if not server:
+            with suppress(OSError):
+                while OPENER.open(self.get_url("start"), timeout=TIMEOUT_S).read() == str(start_at_s).encode():
+                    time.sleep(POLL_INTERVAL_S)
             return 0
         self.wait_for_machines("stopped")
+        # The other machines may begin the next run during the check, and must not get this run's files.
+        server.shutdown()
+        server.server_close()
         return 0 if self.arguments.no_check else self.check_run()
 
 
