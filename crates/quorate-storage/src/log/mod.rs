@@ -89,7 +89,7 @@ impl Log {
         files.remove_unlisted_files()?;
         let location = replay.end_location;
         if location.segment_number == files.end_number {
-            files.add_segment()?;
+            files.add_segment(|| false)?;
         }
         let writable_files = (location.segment_number..files.end_number)
             .map(|number| files.open_for_writing(number).map(Arc::new))

@@ -88,18 +88,19 @@ impl SegmentFiles {
         StorageFile::open_writable(&self.get_path(number), libc::O_DIRECT)
     }
 
-    /// Durably adds a segment whose blocks are all allocated and written, so that a sync of it changes no file system
-    /// metadata. Returns its number.
-    pub fn add_segment(&mut self) -> Result<u64> {
+    /// Durably adds a segment, and returns its number. Its blocks are written, so that a sync of it changes no file
+    /// system metadata. Once `is_urgent` holds, the rest stays a hole: a slower sync costs less than a writer that waits.
+    pub fn add_segment(&mut self, is_urgent: impl Fn() -> bool) -> Result<u64> {
         let path = self.get_path(self.end_number);
         if let Some(free_path) = self.free_paths.pop() {
             file::rename_durably(&free_path, &path)?;
         } else {
             let file = StorageFile::create_temporary(&path)?;
             let zeros = vec![0; BACKGROUND_WRITE_BYTES];
-            for offset in (0..self.segment_bytes).step_by(zeros.len()) {
+            for offset in (0..self.segment_bytes).step_by(zeros.len()).take_while(|_| !is_urgent()) {
                 file.write_paced_at(&zeros[..zeros.len().min((self.segment_bytes - offset) as usize)], offset)?;
             }
+            file.truncate(self.segment_bytes)?;
             file.evict_from_cache();
             file.publish(&path)?;
         }

@@ -91,6 +91,13 @@ impl Queue {
         }
     }
 
+    /// Returns whether the pending records leave less than three quarters of a segment in the writable ones.
+    fn is_short_of_space(&self) -> bool {
+        let Segments { writable_files, location, segment_bytes, .. } = &self.segments;
+        location.offset + self.pending.len() as u64 + segment_bytes * 3 / 4
+            > writable_files.len() as u64 * segment_bytes
+    }
+
     pub fn get_oldest_append_time(&self) -> Option<Instant> {
         self.oldest_written_time.or(self.oldest_pending_time)
     }
@@ -273,7 +280,8 @@ impl Shared {
             } else if queue.is_closed {
                 break;
             } else if queue.segments.writable_files.len() <= SPARE_SEGMENT_COUNT {
-                let add_spare = || files.add_segment().and_then(|number| files.open_for_writing(number));
+                let is_urgent = || self.queue.lock().is_short_of_space();
+                let add_spare = || files.add_segment(is_urgent).and_then(|number| files.open_for_writing(number));
                 MutexGuard::unlocked(&mut queue, add_spare).map(|file| {
                     queue.segments.writable_files.push_back(Arc::new(file));
                     self.writer_signal.notify_all();

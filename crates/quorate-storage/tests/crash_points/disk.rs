@@ -49,6 +49,7 @@ pub struct Disk {
     pub acknowledged_count: u64,
     /// The writes and syncs that succeed before one fails. Later ones succeed again.
     pub calls_until_failure: Option<u64>,
+    pub written_bytes: u64,
 }
 
 impl Disk {
@@ -62,6 +63,7 @@ impl Disk {
             images: None,
             acknowledged_count: 0,
             calls_until_failure: None,
+            written_bytes: 0,
         };
         disk.durable_names = disk.list_names();
         disk.inodes.values_mut().for_each(|inode| inode.durable_bytes = Arc::new(read_file(&inode.file)));
@@ -177,6 +179,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: 
     if guard.as_mut().is_some_and(|disk| disk.is_failure_due()) {
         return set_errno(libc::ENOSPC) as isize;
     }
+    guard.iter_mut().for_each(|disk| disk.written_bytes += length as u64);
     // SAFETY: the caller upholds the contract of pwrite64, which is that of the system call.
     unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, buffer, length, offset) as isize }
 }

@@ -19,6 +19,24 @@ fn create_root() -> TempDir {
 }
 
 #[test]
+fn backlog_of_a_new_log_does_not_wait_for_prewritten_segments() {
+    let root = create_root();
+    let disk = Disk::attach(&root.path().join("log"), 1);
+    let (log, mut batch, record_count) = (open_log(root.path()).unwrap().log, RecordBatch::new(), 1_000);
+    (0..record_count).for_each(|index| batch.push(&create_record(index)));
+    let record_bytes = log.append(&batch);
+    log.sync().unwrap();
+    drop(log);
+    // Only the segments before and after the backlog are prewritten.
+    let written_bytes = disk.lock().written_bytes;
+    assert!(
+        record_bytes > 20 * LOG_SEGMENT_BYTES && written_bytes < record_bytes * 3 / 2,
+        "{written_bytes} of {record_bytes}"
+    );
+    assert_eq!(to_range(&open_log(root.path()).unwrap().indexes), 0..record_count);
+}
+
+#[test]
 fn log_keeps_every_acknowledged_record_at_every_crash_point() {
     const RECORD_COUNT: u64 = 120;
     const RETAINED_COUNT: usize = 20;
