@@ -5,7 +5,7 @@ import signal
 import uuid
 
 import pytest
-from solana_helpers import SOL, Cluster, build_transfer, send_request, wait_until
+from solana_helpers import SOL, Cluster, build_action, build_transfer, send_request, wait_until
 from solders.instruction import AccountMeta, Instruction
 from solders.pubkey import Pubkey
 from solders.token import ID as TOKEN_PROGRAM
@@ -102,6 +102,17 @@ def test_keepers_sweep_each_change_once_while_executors_and_streams_fail(streami
         approval = build_amount_instruction(APPROVE, address, book.delegate, owner, ALLOWANCE)
         book.node.run_transaction([approval, book.build_deposit(address, RESERVE)], [book.funder])
         wait_until("the account is swept again", lambda: has_only_reserve(book, address), 0.2)
+
+    # Without a quorum of streams, a sweep leaves its id unused, and other actions go on.
+    cluster.run_command("fault", "node_cut_stream", *names[:3])
+    for index in range(3):
+        wait_until("it has no stream", lambda index=index: "stream of" in str(cluster.get_status(index)["ledger"]))
+    height = cluster.node.get_height()
+    wait_until("the last streamed block is old", lambda: cluster.get_status(0)["pin_slot"] > height + 2)
+    request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": book.build_sweep(address, ALLOWANCE)}
+    cluster.check_rejection(request, "stale_feed")
+    assert cluster.submit_intent(build_action([build_transfer(cluster.fee_payer, owner, 1)]))["status"] == "submitted"
+    cluster.run_command("heal")
 
     # The restarted validator has no blocks to replay.
     validator_pid = cluster.load_description()["ledger"]["pid"]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use quorate_gateway::{Reply, Waiter};
+use quorate_gateway::{Preview, Reply, Waiter};
 use quorate_ledger::SolanaConnection;
 use quorate_node::{DefaultPinWait, NodeReading, PinDecision};
 use quorate_transaction::is_reading_state;
@@ -14,8 +14,9 @@ use crate::clock::get_monotonic_us;
 use crate::driver::ProcessNode;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
-/// An SDK takes an executor for stalled unless it acknowledges a call soon.
-const ACKNOWLEDGEMENT_DELAY_US: u64 = 5_000;
+/// An SDK takes an executor for stalled unless it responds to a call soon. An acknowledgement would leave it in doubt after
+/// a rejection.
+const WAIT_REPORT_DELAY_US: u64 = 5_000;
 
 type Call = (Request, Waiter);
 
@@ -23,7 +24,7 @@ struct WaitingCall {
     call: Call,
     wait: DefaultPinWait,
     arrived_us: u64,
-    is_acknowledged: bool,
+    is_reported: bool,
 }
 
 #[derive(Default)]
@@ -49,7 +50,7 @@ impl PinWaits {
             is_reading_state(&request.body),
             waiter.min_solana_slot,
         );
-        self.arrivals.lock().push(WaitingCall { call, wait, arrived_us, is_acknowledged: false });
+        self.arrivals.lock().push(WaitingCall { call, wait, arrived_us, is_reported: false });
         solana.request_poll();
         self.has_arrivals.notify_one();
         None
@@ -81,7 +82,12 @@ impl PinWaits {
             let mut pinned_calls = Vec::new();
             for mut entry in std::mem::take(&mut waiting) {
                 let elapsed_us = now_us - entry.arrived_us;
-                match entry.wait.choose_pin(now_us, reading, node.find_min_pin_slot(entry.arrived_us), &state) {
+                let (driver, landing_slot) = (node.get_driver(), node.find_min_pin_slot(entry.arrived_us));
+                let is_reading_stream = || {
+                    let feed = driver.ledger.feed.load_full();
+                    feed.is_none_or(|feed| driver.builder.load().is_reading_stream(&entry.call.0, &feed.window))
+                };
+                match entry.wait.choose_pin(now_us, reading, landing_slot, &state, is_reading_stream) {
                     PinDecision::Pin(pinned_slot) => {
                         let (request, waiter) = entry.call;
                         let timeout_ms = waiter.timeout_ms.saturating_sub((elapsed_us / 1000) as u32);
@@ -92,10 +98,11 @@ impl PinWaits {
                         if decision == PinDecision::AwaitPoll {
                             solana.request_poll();
                         }
-                        if elapsed_us >= ACKNOWLEDGEMENT_DELAY_US
-                            && !std::mem::replace(&mut entry.is_acknowledged, true)
+                        if elapsed_us >= WAIT_REPORT_DELAY_US
+                            && !std::mem::replace(&mut entry.is_reported, true)
                         {
-                            entry.call.1.send_reply(Reply::Accepted);
+                            let (request, waiter) = &entry.call;
+                            waiter.sink.push_preview(waiter.id, request.key, Preview::PinWait);
                         }
                         waiting.push(entry);
                     }

@@ -225,7 +225,7 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
         }
         Rejection::Damaged => ErrorCode::Damaged.with_message("this executor's copy of the outcome is damaged"),
         Rejection::StaleFeed => ErrorCode::StaleFeed
-            .with_message(format_args!("the default pin is more than {MAX_FEED_LAG_SLOTS} slots behind the ledger, is before min_solana_slot, or on Solana may precede the newest confirmed block or an answered landing")),
+            .with_message(format_args!("the default pin is more than {MAX_FEED_LAG_SLOTS} slots behind the ledger, is before min_solana_slot, or on Solana may precede the newest confirmed block or an answered landing, or no quorum has the accounts that the action reads")),
         Rejection::LedgerUnavailable => ErrorCode::LedgerUnavailable
             .with_message("the executors cannot reach the ledger, so the intent would not land"),
         Rejection::TableUnavailable => ErrorCode::LookupTableUnavailable.with_message(

@@ -126,7 +126,7 @@ impl Service {
         let status = poll_fn(|context| {
             let mut poll = Poll::Pending;
             calls.drain_replies(self, context.waker(), |_, event| match event {
-                CallEvent::Acknowledged => {}
+                CallEvent::Waiting | CallEvent::Acknowledged => {}
                 CallEvent::Provisional(newest) => {
                     if let Some(reason) = wait_for.find_pending_reason(provisional.insert(newest)) {
                         poll = Poll::Ready(Ok(IntentStatus::Pending { reason: reason.to_code().into() }));

@@ -9,6 +9,8 @@ use quorate_wire::{NodeState, Rejection};
 use crate::client::LAST_PIN_LEAD_MS;
 
 const MAX_WAIT_US: u64 = 1_000_000;
+/// A working quorum reports a block within this time. One that takes longer has stalled, and its polls may miss the block.
+const MAX_REPORT_DELAY_US: u64 = 300_000;
 
 /// What the polls of the ingress's node have shown.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +38,11 @@ pub struct DefaultPinWait {
     deadline_us: u64,
     /// The pin that the request came with, which is at least the last landing that an SDK has been told.
     requested_slot: Slot,
-    /// Whether the action reads ledger state. Any other does without its node's newest block if that takes too long.
-    reads_state: bool,
+    /// Whether the action reads ledger state, or has a `min_solana_slot`. Any other does without its node's newest block if that takes too long.
+    needs_newest_block: bool,
+    reads_accounts: bool,
+    /// `None` until a pin has lacked its streamed accounts.
+    reads_stream: Option<bool>,
     min_solana_slot: Slot,
     /// The height of a poll after the arrival, once it is known.
     polled_slot: Option<Slot>,
@@ -46,7 +51,6 @@ pub struct DefaultPinWait {
 }
 
 impl DefaultPinWait {
-    /// A request with `min_solana_slot` is treated like one that reads state.
     pub fn new(
         now_us: u64,
         remaining_window_us: u64,
@@ -58,7 +62,9 @@ impl DefaultPinWait {
             arrived_us: now_us,
             deadline_us: now_us + remaining_window_us,
             requested_slot,
-            reads_state: reads_state || min_solana_slot.is_some(),
+            needs_newest_block: reads_state || min_solana_slot.is_some(),
+            reads_accounts: reads_state,
+            reads_stream: None,
             min_solana_slot: min_solana_slot.unwrap_or(0),
             polled_slot: None,
             landing_slot: None,
@@ -66,33 +72,41 @@ impl DefaultPinWait {
     }
 
     /// `reading` is `None` while the polls fail. `landing_slot` is the node's minimum pin for the time of the arrival.
+    /// `is_reading_stream` builds the request, and is called at most once for it.
     pub fn choose_pin(
         &mut self,
         now_us: u64,
         reading: Option<NodeReading>,
         landing_slot: Option<Slot>,
         state: &NodeState,
+        is_reading_stream: impl FnOnce() -> bool,
     ) -> PinDecision {
         let is_within_share =
             |divisor: u64| now_us < self.arrived_us + MAX_WAIT_US.min((self.deadline_us - self.arrived_us) / divisor);
-        let (has_time, may_await_poll) = (is_within_share(2), is_within_share(if self.reads_state { 2 } else { 4 }));
+        let (has_time, may_await_poll) = (is_within_share(2), is_within_share(if self.needs_newest_block { 2 } else { 4 }));
         let is_new =
             |reading: &NodeReading| reading.sent_us >= self.arrived_us && reading.solana_slot >= self.min_solana_slot;
         self.polled_slot = self.polled_slot.or(reading.filter(is_new).map(|reading| reading.height));
         self.landing_slot = self.landing_slot.into_iter().chain(landing_slot).min();
         match self.polled_slot {
             None if may_await_poll && reading.is_some() => return PinDecision::AwaitPoll,
-            None if self.reads_state => return PinDecision::Reject(Rejection::StaleFeed),
+            None if self.needs_newest_block => return PinDecision::Reject(Rejection::StaleFeed),
             _ => {}
         }
         let Some(landing_slot) = self.landing_slot else { return self.wait_for_quorum(now_us, has_time, state) };
         let required_slot = landing_slot.max(self.requested_slot);
         let preferred_slot = required_slot.max(self.polled_slot.unwrap_or(0));
+        let gaps = state.pin_gaps;
+        let lacks_accounts = self.reads_accounts
+            && (gaps.lacks_polled_accounts
+                || gaps.lacks_streamed_accounts && *self.reads_stream.get_or_insert_with(is_reading_stream));
         // The quorum is about to get the next block, but may miss its accounts. Its own pin avoids such a block.
-        let max_slot = state.pin_slot + Slot::from(!self.reads_state || !has_time);
-        if preferred_slot <= max_slot {
+        let may_miss_next_block =
+            self.reads_accounts && (gaps.has_missed_next_block || now_us > self.arrived_us + MAX_REPORT_DELAY_US);
+        let max_slot = state.pin_slot + Slot::from(!self.needs_newest_block || !has_time && !may_miss_next_block);
+        if preferred_slot <= max_slot && !lacks_accounts {
             PinDecision::Pin(preferred_slot.max(state.pin_slot))
-        } else if !self.reads_state && !may_await_poll && landing_slot <= max_slot {
+        } else if !self.needs_newest_block && !may_await_poll && landing_slot <= max_slot {
             PinDecision::Pin(required_slot.max(state.pin_slot))
         } else if has_time {
             PinDecision::AwaitPeers
@@ -115,6 +129,8 @@ impl DefaultPinWait {
 
 #[cfg(test)]
 mod tests {
+    use quorate_wire::PinGaps;
+
     use super::PinDecision::*;
     use super::*;
 
@@ -130,13 +146,17 @@ mod tests {
 
     /// The Solana slot of a block is twice its height.
     fn run_steps(mut wait: DefaultPinWait, steps: &[Step]) -> Vec<PinDecision> {
+        run_steps_with_gaps(&mut wait, steps, PinGaps::default(), false)
+    }
+
+    fn run_steps_with_gaps(wait: &mut DefaultPinWait, steps: &[Step], pin_gaps: PinGaps, reads_stream: bool) -> Vec<PinDecision> {
         let choose_pin = |&(now_ms, reading, pin_slot, landing_slot): &Step| {
             let reading = reading.map(|(sent_ms, height)| NodeReading {
                 sent_us: sent_ms * 1000,
                 height,
                 solana_slot: 2 * height,
             });
-            wait.choose_pin(now_ms * 1000, reading, landing_slot, &NodeState { pin_slot, ..NodeState::default() })
+            wait.choose_pin(now_ms * 1000, reading, landing_slot, &NodeState { pin_slot, pin_gaps, ..NodeState::default() }, || reads_stream)
         };
         steps.iter().map(choose_pin).collect()
     }
@@ -187,6 +207,33 @@ mod tests {
         let early = (1_030, Some((1_000, 101)), 101, Some(0));
         assert_eq!(run_steps(wait, &[early, (1_100, Some((1_090, 102)), 102, Some(0))]), [AwaitPoll, Pin(102)]);
         assert_eq!(run_steps(wait, &[early, (1_200, Some((1_190, 101)), 101, Some(0))]), [AwaitPoll, STALE]);
+    }
+
+    #[test]
+    fn action_gets_no_pin_whose_accounts_it_reads_and_no_quorum_has() {
+        let without_stream = PinGaps { lacks_streamed_accounts: true, ..PinGaps::default() };
+        let without_polls = PinGaps { lacks_polled_accounts: true, ..without_stream };
+        let steps = [1_001, 1_200].map(|now_ms| (now_ms, Some((1_000, 100)), 100, Some(0)));
+        for (gaps, reads_state, reads_stream, expected) in [
+            (without_polls, true, false, [AwaitPeers, STALE]),
+            (without_polls, false, false, [Pin(100); 2]),
+            (without_stream, true, true, [AwaitPeers, STALE]),
+            (without_stream, true, false, [Pin(100); 2]),
+        ] {
+            let mut wait = DefaultPinWait::new(1_000_000, 400_000, 100, reads_state, Some(0));
+            assert_eq!(run_steps_with_gaps(&mut wait, &steps, gaps, reads_stream), expected, "{gaps:?}, {reads_state}");
+            assert_eq!(run_steps(wait, &[(1_190, None, 101, None)]), [Pin(101)]);
+        }
+    }
+
+    #[test]
+    fn strategy_does_not_take_the_next_block_if_the_quorum_has_missed_it_or_has_stalled() {
+        let create_step = |now_ms| [(now_ms, Some((1_000, 101)), 100, Some(0))];
+        let mut wait = DefaultPinWait::new(1_000_000, 400_000, 100, true, None);
+        let gaps = PinGaps { has_missed_next_block: true, ..PinGaps::default() };
+        assert_eq!(run_steps_with_gaps(&mut wait, &create_step(1_200), gaps, false), [STALE]);
+        let wait = DefaultPinWait::new(1_000_000, 2_000_000, 100, true, None);
+        assert_eq!(run_steps(wait, &create_step(2_000)), [STALE]);
     }
 
     #[test]

@@ -440,11 +440,12 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let is_suspected = suspecting.len() >= cluster.get_quorum_size() || view.is_quorum_distant;
         let has_quorum = cluster.find_quorum_delay_us(view.inactive | unreached).is_some();
         let path = self.node.quorum_path.load().unwrap_or_default();
-        let pin_slot = self.tracker.choose_pin_slot();
+        let (pin_slot, pin_gaps) = self.tracker.choose_pin();
         // Without receipts, only its own node lets an executor pin a strategy and see a landing.
         let lacks_node = self.node.driver.get_ledger_delay().lacks_receipts && own_slot + MAX_FEED_LAG_SLOTS < pin_slot;
         NodeState {
             pin_slot,
+            pin_gaps,
             newest_slot: peer_slots.fold(own_slot, Slot::max),
             retention_watermark: self.publish_client_watermark(),
             checkpoint: self.node.get_checkpoint(),

@@ -7,6 +7,7 @@ use quorate_types::{Answer, BlockTime, IntentKey, Priority, Slot, TokenId};
 pub struct NodeState {
     /// The newest slot that the fastest quorum holds.
     pub pin_slot: Slot,
+    pub pin_gaps: PinGaps,
     /// The newest slot that this executor or any peer holds.
     pub newest_slot: Slot,
     /// Outcomes of slot-bound ids below this slot may be gone, whatever the present retention.
@@ -28,6 +29,15 @@ pub struct NodeState {
     pub document_version: u64,
     /// It is an active, synced member, and would count as one after a restart. A replacement needs a quorum of such peers.
     pub is_intact_member: bool,
+}
+
+/// The accounts that no quorum has around [`NodeState::pin_slot`]. An action that reads them would be refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PinGaps {
+    pub lacks_polled_accounts: bool,
+    pub lacks_streamed_accounts: bool,
+    /// The polls of so many executors have missed the block after the pin that no quorum will have its accounts.
+    pub has_missed_next_block: bool,
 }
 
 /// A copy of a request that its client has sent to another executor. If no peer forwards the intent in time, `waiter`

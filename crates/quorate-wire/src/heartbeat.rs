@@ -1,7 +1,7 @@
 //! The periodic message between trackers.
 
 use quorate_rules::EpochNumber;
-use quorate_types::{ExecutorSet, Slot};
+use quorate_types::{ExecutorSet, IncompleteSlots, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{HealthReport, StopId};
@@ -60,8 +60,7 @@ pub struct Heartbeat {
     pub clock: ClockSample,
     /// The newest slot from which the sender can build.
     pub newest_slot: Slot,
-    /// Bit `i` is set if the state of the slot `i` before the newest lacks its accounts.
-    pub incomplete_slots: u8,
+    pub incomplete_slots: IncompleteSlots,
     /// How long work currently waits at the sender for a core or a sync.
     pub backlog_us: u64,
     /// The part of `backlog_us` that is spent waiting for a sync.

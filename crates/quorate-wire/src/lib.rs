@@ -32,7 +32,7 @@ mod vote_check;
 
 pub use catch_up::CatchUpFrame;
 pub use catch_up_request::{CatchUpReply, CatchUpRequest, Selection, StorePosition, TransferReply, TransferRequest};
-pub use client::{Backup, NodeState, Rejection, Reply};
+pub use client::{Backup, NodeState, PinGaps, Rejection, Reply};
 pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
 pub use cluster_version::ClusterVersion;
 pub use condition::{Condition, ConditionEffect, Conditions};

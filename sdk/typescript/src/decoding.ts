@@ -30,6 +30,7 @@ export interface DecodedBatch {
   acknowledgedTags: number[];
   replies: (readonly [number, Answer | RejectedError])[];
   rejectedBackupTags?: Set<number>;
+  hasWaitingCalls?: boolean;
   provisionalReplies?: ProvisionalReply[];
   state?: ServerState;
   hello?: Hello;
@@ -48,6 +49,7 @@ export class BatchDecoder {
       acknowledgedTags: [],
       replies: [],
       rejectedBackupTags: undefined,
+      hasWaitingCalls: undefined,
       provisionalReplies: undefined,
       state: undefined,
       hello: undefined,
@@ -63,7 +65,8 @@ export class BatchDecoder {
       } else if (key === BATCH.rejectedBackupTags) {
         batch.rejectedBackupTags ??= new Set();
         for (const end = readEnd(reader); reader.pos < end;) batch.rejectedBackupTags.add(readNumber(reader));
-      } else if (key === BATCH.state) batch.state = fromBinary(ServerStateSchema, reader.bytes());
+      } else if (key === BATCH.waitingTags) batch.hasWaitingCalls = reader.bytes().length > 0;
+      else if (key === BATCH.state) batch.state = fromBinary(ServerStateSchema, reader.bytes());
       else if (key === BATCH.timeMs) batch.timeMs = readNumber(reader);
       else if (key === BATCH.datagramSequence) batch.datagramSequence = readNumber(reader);
       else if (key === BATCH.batchingIntervalUs) batch.batchingIntervalUs = reader.uint32();

@@ -284,7 +284,7 @@ impl World {
         let is_serving =
             |&&index: &&ExecutorIndex| active.contains(index) && !self.environment.conditions[index].is_paused;
         let default_slot = match by_distance.iter().find(is_serving).and_then(|&index| self.find_tracker(index)) {
-            Some(tracker) => tracker.choose_pin_slot(),
+            Some(tracker) => tracker.choose_pin().0,
             None => self.get_history().ledger.get_newest_slot(self.environment.now_us),
         };
         self.clients.start_call(&mut self.environment, trigger, by_distance[0], default_slot)

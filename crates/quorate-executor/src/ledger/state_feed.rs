@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 
 use quorate_ledger::{LedgerConnection, LedgerError, Subscription};
 use quorate_transaction::{Rent, SlotWindow};
-use quorate_types::Slot;
+use quorate_types::{IncompleteSlots, Slot};
 
 use super::LedgerState;
 use crate::clock::get_monotonic_us;
@@ -60,7 +60,7 @@ impl LedgerState {
             let previous = previous.filter(|feed| feed.window.get_newest_slot() >= slot);
             // A window of the same slots may have further accounts.
             let has_new_accounts =
-                |feed: &Feed| feed.window.get_newest_slot() == slot && feed.window.find_incomplete_slots() != 0;
+                |feed: &Feed| feed.window.get_newest_slot() == slot && feed.window.find_incomplete_slots() != IncompleteSlots::default();
             if previous.as_deref().is_none_or(has_new_accounts) {
                 let updated_us = previous.map_or_else(get_monotonic_us, |feed| feed.updated_us);
                 self.feed.store(Some(Arc::new(Feed { window, updated_us })));

@@ -145,7 +145,8 @@ impl Link {
         match result.and_then(|batch| check_hello(batch, &self.target)) {
             Ok(batch) => {
                 // A target that no longer reads its stream can still send states.
-                if batch.hello.is_some() || !batch.acknowledged_tags.is_empty() || !batch.replies.is_empty() {
+                let response_count = batch.acknowledged_tags.len() + batch.waiting_tags.len() + batch.replies.len();
+                if batch.hello.is_some() || response_count > 0 {
                     (connection.silent_tick_count, connection.needs_ping) = (None, false);
                 }
                 connection.state = batch.state.or(connection.state);

@@ -228,6 +228,7 @@ impl Relay {
                 call.forwarded.acknowledge();
             }
         }
+        batch.waiting_tags.iter().filter_map(|tag| self.sent_calls.get(tag)).for_each(|(_, call)| call.forwarded.report_wait());
         for reply in batch.provisional_replies {
             if let Some((_, call)) = self.sent_calls.get(&reply.tag) {
                 call.forwarded.report_provisional(reply.provisional);

@@ -135,6 +135,7 @@ impl ForwardingSession {
             }
         }
         output.acknowledged_tags.append(&mut batch.acknowledged_tags);
+        output.waiting_tags.append(&mut batch.waiting_tags);
         output.provisional_replies.append(&mut batch.provisional_replies);
         output.rejected_backup_tags.append(&mut batch.rejected_backup_tags);
         output.replies.append(&mut batch.replies);
@@ -176,6 +177,10 @@ impl ForwardedCall {
         self.update_queue(|queue| queue.batch.acknowledged_tags.push(self.call.tag));
     }
 
+    pub fn report_wait(&self) {
+        self.update_queue(|queue| queue.batch.waiting_tags.push(self.call.tag));
+    }
+
     pub fn report_provisional(&self, provisional: Option<Provisional>) {
         let reply = ProvisionalReply { tag: self.call.tag, provisional };
         self.update_queue(|queue| queue.batch.provisional_replies.push(reply));
@@ -195,7 +200,7 @@ impl ForwardedCall {
     fn update_queue(&self, update: impl FnOnce(&mut ReplyQueue)) {
         let mut queue = self.session.queue.lock();
         let batch = &queue.batch;
-        let queued_count = batch.replies.len() + batch.acknowledged_tags.len() + batch.provisional_replies.len();
+        let queued_count = batch.replies.len() + batch.acknowledged_tags.len() + batch.waiting_tags.len() + batch.provisional_replies.len();
         if !self.is_backup || queued_count < MAX_QUEUED_REPLY_COUNT {
             update(&mut queue);
         }

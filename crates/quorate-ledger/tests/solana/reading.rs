@@ -312,7 +312,7 @@ fn block_between_two_polls_has_blockhashes_and_no_accounts() {
     };
     let expected = [Ok(332), Err(RefusalReason::PinUnavailable), Ok(334)];
     assert_eq!([332, 333, 334].map(|height| read_lamports(height, WATCHED)), expected);
-    assert_eq!(window.find_incomplete_slots(), 0b10);
+    assert_eq!(window.find_incomplete_slots().unpolled, 0b10);
     assert_eq!(read_lamports(333, Address::default()), Err(RefusalReason::AccountNotWatched));
 
     let mut chain = fixture.chain.lock();

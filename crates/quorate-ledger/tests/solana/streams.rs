@@ -227,7 +227,7 @@ impl StreamFixture {
 
     /// Adds blocks until the newest has its accounts.
     fn wait_for_accounts(&mut self) -> SlotWindow {
-        self.add_blocks_until(|_, window| window.find_incomplete_slots() & 1 == 0)
+        self.add_blocks_until(|_, window| window.find_incomplete_slots().is_newest_complete())
     }
 
     /// Adds blocks until the stream has supplied one with a landing, and so knows the balance of `FEE_PAYER`.
@@ -282,7 +282,7 @@ fn state_follows_ten_thousand_accounts_that_change_during_the_snapshot() {
     };
     fixture.add_blocks_until(|fixture, window| {
         write_block(fixture);
-        window.find_incomplete_slots() & 1 == 0
+        window.find_incomplete_slots().is_newest_complete()
     });
     let window = fixture.wait_for_accounts();
     assert_eq!(BTreeMap::from_iter(expected.keys().map(|&index| (index, read_lamports(&window, index)))), expected);
@@ -321,12 +321,12 @@ fn state_is_unavailable_until_the_stream_has_the_block_that_the_node_has() {
     fixture.confirm_block(&block);
     let window = fixture.read_window(|_| true);
     assert_eq!(
-        (read_lamports(&window, 0), window.find_incomplete_slots() & 1),
+        (read_lamports(&window, 0), window.find_incomplete_slots().unstreamed & 1),
         (Err(RefusalReason::PinUnavailable), 1)
     );
 
     fixture.server.publish_block(block, fixture.stored_block_count, |_| {});
-    let window = fixture.read_window(|window| window.find_incomplete_slots() & 1 == 0);
+    let window = fixture.read_window(|window| window.find_incomplete_slots().is_newest_complete());
     assert_eq!(read_lamports(&window, 0), Ok(7));
 }
 

@@ -23,10 +23,10 @@ use std::sync::Arc;
 
 pub use clock::CLOCK_TOLERANCE_US;
 use quorate_rules::{EpochKnowledge, FeePayerLists, FeePayerReport, Incarnation, Incarnations, LogSequence};
-use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IncompleteSlots, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{
     CatchUpRequest, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension, MAX_FEED_LAG_SLOTS, Membership,
-    PersistentState, Phase, PinReport, View,
+    PersistentState, Phase, PinGaps, PinReport, View,
 };
 pub use recovery_wait::RecoveryWait;
 pub use send_lease::MAX_LEASE_US;
@@ -103,8 +103,7 @@ pub struct LocalStatus {
     pub finality_slots: u64,
     /// The first bytes of the ledger's genesis hash, or zero while that is unknown.
     pub ledger_id: u32,
-    /// See [`Heartbeat::incomplete_slots`].
-    pub incomplete_slots: u8,
+    pub incomplete_slots: IncompleteSlots,
     /// The lowest followed slot among the shards, whose outcomes through it are appended to the log.
     pub followed_slot: Slot,
     /// Whether the shards are activated, and so every imported outcome is synced.
@@ -375,9 +374,9 @@ impl MembershipTracker {
     }
 
     /// Returns [`Heartbeat::incomplete_slots`] for that slot.
-    fn get_incomplete_slots(&self) -> u8 {
+    fn get_incomplete_slots(&self) -> IncompleteSlots {
         let fenced_count = self.local.newest_slot.unwrap_or(0) - self.get_votable_slot().unwrap_or(0);
-        self.local.incomplete_slots.unbounded_shr(fenced_count.min(8) as u32)
+        self.local.incomplete_slots.skip_slots(fenced_count)
     }
 
     fn create_heartbeat(&self, now_us: u64, receiver: ExecutorIndex) -> Heartbeat {
@@ -521,8 +520,8 @@ impl MembershipTracker {
         };
     }
 
-    /// Returns the slot that a request without a pin should get.
-    pub fn choose_pin_slot(&self) -> Slot {
+    /// Returns the slot that a request without a pin should get, and the accounts that no quorum has of it.
+    pub fn choose_pin(&self) -> (Slot, PinGaps) {
         let mut newest_slots = self.peers.each_ref().map(|peer| peer.heartbeat.newest_slot);
         newest_slots[self.cluster.get_own_index()] = self.get_votable_slot().unwrap_or(0);
         let mut incomplete_slots = self.peers.each_ref().map(|peer| peer.heartbeat.incomplete_slots);
@@ -530,7 +529,7 @@ impl MembershipTracker {
         let has_old_heartbeat =
             |index: ExecutorIndex| self.peers[index].has_old_heartbeat(self.cluster.settings.suspicion_timeout_us);
         let outdated = self.cluster.peers.filter(has_old_heartbeat);
-        view::choose_pin_slot(
+        view::choose_pin(
             &self.cluster,
             self.view.inactive | outdated,
             (self.cluster.peers - self.silent - outdated).filter(|peer| !self.peers[peer].is_active()),

@@ -1,7 +1,7 @@
 //! What the tracker knows of the peers, and the summary that shards act on.
 
-use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
-use quorate_wire::{CONGESTION_DELAY_US, Cluster, Heartbeat, Phase};
+use quorate_types::{ExecutorIndex, ExecutorSet, IncompleteSlots, MAX_EXECUTOR_COUNT, Slot};
+use quorate_wire::{CONGESTION_DELAY_US, Cluster, Heartbeat, Phase, PinGaps};
 
 use super::HEARTBEAT_INTERVAL_US;
 use super::clock::PeerClock;
@@ -160,15 +160,15 @@ pub(super) fn is_suspicion_confirmed(
 /// Returns the newest slot that every executor of the nearest quorum's radius holds, so that no vote waits for a feed.
 /// If no quorum has the accounts of that slot, an earlier one is better. The peers in `ignored` do not count, except that
 /// the `recovering` ones help to hold a slot: a quorum that needs them must not find the pin stale when they return.
-pub(super) fn choose_pin_slot(
+pub(super) fn choose_pin(
     cluster: &Cluster,
     ignored: ExecutorSet,
     recovering: ExecutorSet,
     newest_slots: &[Slot; MAX_EXECUTOR_COUNT],
-    incomplete_slots: &[u8; MAX_EXECUTOR_COUNT],
-) -> Slot {
+    incomplete_slots: &[IncompleteSlots; MAX_EXECUTOR_COUNT],
+) -> (Slot, PinGaps) {
     let own_index = cluster.get_own_index();
-    let Some(radius_us) = cluster.find_quorum_delay_us(ignored) else { return newest_slots[own_index] };
+    let Some(radius_us) = cluster.find_quorum_delay_us(ignored) else { return (newest_slots[own_index], PinGaps::default()) };
     let active = cluster.members - ignored;
     let is_held_by_quorum = |&slot: &Slot| {
         (active | recovering).filter(|index| newest_slots[index] >= slot).len() >= cluster.get_quorum_size()
@@ -179,10 +179,23 @@ pub(super) fn choose_pin_slot(
     let near = active.iter().filter(|&index| cluster.get_delay_us(own_index, index) <= radius_us);
     let near_slots = near.map(|index| newest_slots[index]).filter(|slot| slot + MAX_PIN_LAG_SLOTS >= newest_slot);
     let pin_slot = near_slots.fold(quorum_slot, Slot::min);
-    let is_complete = |index: ExecutorIndex, slot: Slot| {
-        let age = newest_slots[index].checked_sub(slot);
-        age.is_some_and(|age| u64::from(incomplete_slots[index]).unbounded_shr(age as u32) & 1 == 0)
+    let find_masks = |index: ExecutorIndex, slot: Slot| {
+        newest_slots[index].checked_sub(slot).map(|age| incomplete_slots[index].skip_slots(age))
     };
-    let has_quorum = |&slot: &Slot| active.filter(|index| is_complete(index, slot)).len() >= cluster.get_quorum_size();
-    (newest_slot.saturating_sub(MAX_PIN_LAG_SLOTS)..=pin_slot).rfind(has_quorum).unwrap_or(pin_slot)
+    let has_quorum = |slot: Slot, has_accounts: fn(IncompleteSlots) -> bool| {
+        active.filter(|index| find_masks(index, slot).is_some_and(has_accounts)).len() >= cluster.get_quorum_size()
+    };
+    let find_slot = |has_accounts| {
+        (newest_slot.saturating_sub(MAX_PIN_LAG_SLOTS)..=pin_slot).rfind(|&slot| has_quorum(slot, has_accounts))
+    };
+    let pin_slot = find_slot(IncompleteSlots::is_newest_complete)
+        .or_else(|| find_slot(IncompleteSlots::is_newest_polled))
+        .unwrap_or(pin_slot);
+    let next_holders = active.filter(|index| find_masks(index, pin_slot + 1).is_none_or(IncompleteSlots::is_newest_polled));
+    let gaps = PinGaps {
+        lacks_polled_accounts: !has_quorum(pin_slot, IncompleteSlots::is_newest_polled),
+        lacks_streamed_accounts: !has_quorum(pin_slot, IncompleteSlots::is_newest_complete),
+        has_missed_next_block: next_holders.len() < cluster.get_quorum_size(),
+    };
+    (pin_slot, gaps)
 }

@@ -40,12 +40,6 @@ pub struct WatchedState {
     pub min_time_ms: u64,
 }
 
-impl WatchedState {
-    pub fn is_complete(&self) -> bool {
-        self.solana_slot.is_some() && !matches!(self.streamed, StreamedState::Missing)
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("slot update is out of order: expected_slot={expected_slot}, actual_slot={actual_slot}")]
 pub struct SlotGapError {

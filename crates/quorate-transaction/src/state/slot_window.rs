@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use quorate_types::{BuildError, RefusalReason, Slot};
+use quorate_types::{BuildError, IncompleteSlots, RefusalReason, Slot};
 
-use super::{SlotGapError, SlotState, SlotUpdate, Snapshot};
+use super::{SlotGapError, SlotState, SlotUpdate, Snapshot, StreamedState, WatchedState};
 
 /// The states of the newest slot and of the earlier ones that are not stale. Cloning copies one pointer.
 #[derive(Clone, Debug)]
@@ -45,10 +45,25 @@ impl SlotWindow {
         &self.states[0]
     }
 
-    /// Returns a mask in which bit `i` is set if the executor lacks accounts of the block `i` before the newest.
-    pub fn find_incomplete_slots(&self) -> u8 {
-        let is_missed = |state: &SlotState| state.get_watched_state().is_some_and(|watched| !watched.is_complete());
-        self.states.iter().rev().fold(0, |mask, state| mask << 1 | u8::from(is_missed(state)))
+    pub fn find_incomplete_slots(&self) -> IncompleteSlots {
+        let compute_mask = |is_missed: fn(&WatchedState) -> bool| {
+            let bits = self.states.iter().map(|state| state.get_watched_state().is_some_and(is_missed));
+            bits.rev().fold(0, |mask, bit| mask << 1 | u8::from(bit))
+        };
+        IncompleteSlots {
+            unpolled: compute_mask(|watched| watched.solana_slot.is_none()),
+            unstreamed: compute_mask(|watched| matches!(watched.streamed, StreamedState::Missing)),
+        }
+    }
+
+    /// Returns a window of only the newest slot, as an executor without a stream has it.
+    pub fn copy_without_stream(&self) -> Self {
+        let mut state = self.get_newest_state().clone();
+        let streamed = state.get_watched_state_mut().map(|watched| &mut watched.streamed);
+        if let Some(streamed @ StreamedState::Present(_)) = streamed {
+            *streamed = StreamedState::Missing;
+        }
+        Self::from_state(state, None)
     }
 
     /// Returns the state of `pinned_slot`. A slot before the window's snapshot never arrives, so it is stale too.

@@ -1,7 +1,7 @@
 //! The ledger connection of an executor.
 
 use quorate_rules::{CertifiedTransaction, GenesisHash};
-use quorate_types::{BlockTime, Execution, FeePayerId, IntentKey, Outcome, Signature, Slot};
+use quorate_types::{BlockTime, Execution, FeePayerId, IncompleteSlots, IntentKey, Outcome, Signature, Slot};
 
 /// A transaction of one of the cluster's fee payers in a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +29,7 @@ pub struct LedgerStatus {
     pub finality_slots: u64,
     /// The stored genesis hash, or else the one that the ledger has stated.
     pub genesis_hash: Option<GenesisHash>,
-    /// See [`Heartbeat::incomplete_slots`](crate::Heartbeat::incomplete_slots).
-    pub incomplete_slots: u8,
+    pub incomplete_slots: IncompleteSlots,
     pub is_reachable: bool,
 }
 

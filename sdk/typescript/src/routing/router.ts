@@ -95,7 +95,7 @@ export class Router {
     if (!link) return;
     const previousHealth = link.health;
     if (batch.state) link.updateState(batch.state);
-    if (batch.acknowledgedTags.length + batch.replies.length > 0) link.recordResponse();
+    if (batch.acknowledgedTags.length + batch.replies.length > 0 || batch.hasWaitingCalls) link.recordResponse();
     this.table.updateHealth(link, now);
     for (const tag of batch.acknowledgedTags) {
       if (tag === PING_TAG) this.#handlePong(link, batch, now);

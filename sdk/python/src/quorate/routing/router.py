@@ -135,7 +135,7 @@ class Router:
         previous_health, calls = link.health, self.scheduler.calls
         if has_state := batch.HasField("state"):
             link.state = batch.state
-        if replies or batch.acknowledged_tags:
+        if replies or batch.acknowledged_tags or batch.waiting_tags:
             link.record_response()
         if link.update_health(now) or has_state:
             self.table.update_ranking()

@@ -35,7 +35,7 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ..., default_pin_slot: _Optional[int] = ...) -> None: ...
 
 class ReplyBatch(_message.Message):
-    __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms", "datagram_sequence", "rejected_backup_tags", "batching_interval_us", "provisional_replies")
+    __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms", "datagram_sequence", "rejected_backup_tags", "batching_interval_us", "waiting_tags", "provisional_replies")
     ACKNOWLEDGED_TAGS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -44,6 +44,7 @@ class ReplyBatch(_message.Message):
     DATAGRAM_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     REJECTED_BACKUP_TAGS_FIELD_NUMBER: _ClassVar[int]
     BATCHING_INTERVAL_US_FIELD_NUMBER: _ClassVar[int]
+    WAITING_TAGS_FIELD_NUMBER: _ClassVar[int]
     PROVISIONAL_REPLIES_FIELD_NUMBER: _ClassVar[int]
     acknowledged_tags: _containers.RepeatedScalarFieldContainer[int]
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
@@ -53,8 +54,9 @@ class ReplyBatch(_message.Message):
     datagram_sequence: int
     rejected_backup_tags: _containers.RepeatedScalarFieldContainer[int]
     batching_interval_us: int
+    waiting_tags: _containers.RepeatedScalarFieldContainer[int]
     provisional_replies: _containers.RepeatedCompositeFieldContainer[ProvisionalReply]
-    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., time_ms: _Optional[int] = ..., datagram_sequence: _Optional[int] = ..., rejected_backup_tags: _Optional[_Iterable[int]] = ..., batching_interval_us: _Optional[int] = ..., provisional_replies: _Optional[_Iterable[_Union[ProvisionalReply, _Mapping]]] = ...) -> None: ...
+    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., time_ms: _Optional[int] = ..., datagram_sequence: _Optional[int] = ..., rejected_backup_tags: _Optional[_Iterable[int]] = ..., batching_interval_us: _Optional[int] = ..., waiting_tags: _Optional[_Iterable[int]] = ..., provisional_replies: _Optional[_Iterable[_Union[ProvisionalReply, _Mapping]]] = ...) -> None: ...
 
 class ProvisionalReply(_message.Message):
     __slots__ = ("tag", "provisional")
