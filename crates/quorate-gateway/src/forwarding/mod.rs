@@ -8,6 +8,7 @@ mod channels;
 mod link;
 mod lookups;
 mod merged_outcomes;
+mod open_call;
 mod relay;
 mod session;
 mod single_calls;

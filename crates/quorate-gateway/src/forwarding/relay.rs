@@ -4,26 +4,28 @@
 //! is `pending` if the group stays silent.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use quorate_api::proto::{Reply, ReplyBatch, reply};
-use quorate_api::{ApiError, Call, ErrorCode, IntentStatus};
+use quorate_api::proto::{IntentAnswer, Reply, ReplyBatch, intent_answer, reply};
+use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{ExecutorConfig, TokenHash};
-use quorate_types::{ExecutorSet, GroupId, PendingReason};
+use quorate_types::{ExecutorSet, GroupId};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tonic::metadata::AsciiMetadataValue;
 
 use super::link::{Health, Link, PING_TAG, TICK_INTERVAL};
+use super::open_call::{OpenCall, create_pending_answer};
 use super::session::ForwardedCall;
 use super::{Forwarder, report_unavailable_group};
 use crate::service::Service;
 use crate::tokens::Caller;
 
 /// How long a call waits for a usable link. Once a group has had none for this long, its calls fail at once, so that they
-/// fill no client's or token's limit on open calls.
+/// fill no client's or token's limit on open calls. A rejected call waits this long for a silent link that has an earlier copy.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The owner can reply this much later than a call's wait, because it reads an id before an error. A backup is forgotten
 /// after this long, unless the owner has promoted it.
@@ -33,33 +35,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// A relay ends after this long without a call, and closes its connections.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-struct OpenCall {
-    forwarded: ForwardedCall,
-    /// The indexes in [`Relay::links`] of the links that have got a copy.
-    tried_links: ExecutorSet,
-    /// The owner has acknowledged a copy, or an earlier copy has had no reply.
-    is_in_doubt: bool,
-    is_acknowledged: bool,
-    /// Since when it has waited for a link.
-    unsent_since: Option<Instant>,
-}
-
-impl OpenCall {
-    /// A backup that the owner has not promoted needs no reply.
-    fn is_held_backup(&self) -> bool {
-        self.forwarded.is_backup && !self.is_acknowledged
-    }
-
-    fn fail(self, error: ApiError) {
-        let is_pending = self.is_in_doubt && self.forwarded.has_effect();
-        self.forwarded.finish(if is_pending { create_pending_answer() } else { reply::Result::Error(error.into()) });
-    }
-}
-
-fn create_pending_answer() -> reply::Result {
-    reply::Result::Answer(IntentStatus::Pending { reason: PendingReason::NoQuorum.to_code().into() }.into())
-}
-
+#[expect(clippy::large_enum_variant, reason = "an event is handled at once, and most are replies")]
 enum Event {
     Calls(Vec<ForwardedCall>),
     /// `None` is the end of the link's stream.
@@ -76,9 +52,10 @@ struct Relay {
     links: Vec<Link>,
     /// The health of each link when the calls were last assigned.
     healths: Vec<Health>,
-    /// By the tag of its newest copy, each call with the index of that copy's link.
-    sent_calls: HashMap<u64, (usize, OpenCall)>,
-    unsent_calls: Vec<OpenCall>,
+    /// By the tag that all of a call's copies have.
+    calls: HashMap<u64, OpenCall>,
+    /// The calls that wait for a link. Some may have got a reply from an earlier one meanwhile.
+    unsent_tags: Vec<u64>,
     last_tag: u64,
     last_call_at: Instant,
     last_usable_at: Instant,
@@ -116,8 +93,8 @@ impl Relay {
             authorization,
             config,
             healths: Vec::new(),
-            sent_calls: HashMap::new(),
-            unsent_calls: Vec::new(),
+            calls: HashMap::new(),
+            unsent_tags: Vec::new(),
             last_tag: PING_TAG,
             last_call_at: now,
             last_usable_at: now,
@@ -149,8 +126,8 @@ impl Relay {
                         timer.as_mut().reset(next_tick_at);
                     }
                 }
-                Event::Replies(_, Some(batch)) => self.handle_replies(batch, now),
-                Event::Replies(index, None) => self.withdraw_calls(|link_index, _| link_index == index),
+                Event::Replies(index, Some(batch)) => self.handle_replies(index, batch, now),
+                Event::Replies(index, None) => self.withdraw_calls(index, now),
                 Event::Tick if self.try_stop(&inbox, now) => return,
                 Event::Tick => {
                     self.handle_tick(now);
@@ -163,7 +140,7 @@ impl Relay {
     }
 
     fn is_idle(&self) -> bool {
-        self.sent_calls.is_empty() && self.unsent_calls.is_empty()
+        self.calls.is_empty()
     }
 
     /// Calls enter `inbox` under the same lock, so none is lost.
@@ -177,14 +154,8 @@ impl Relay {
 
     fn start_call(&mut self, forwarded: ForwardedCall, now: Instant) {
         self.last_call_at = now;
-        let call = OpenCall {
-            forwarded,
-            tried_links: ExecutorSet::EMPTY,
-            is_in_doubt: false,
-            is_acknowledged: false,
-            unsent_since: None,
-        };
-        self.send_call(call, now);
+        self.last_tag += 1;
+        self.send_call(self.last_tag, OpenCall::new(forwarded), now);
     }
 
     /// Returns the nearest healthy link that is not in `tried_links`, or else the best. It connects the links before that.
@@ -202,77 +173,132 @@ impl Relay {
         best.map(|(_, index)| index)
     }
 
-    fn send_call(&mut self, mut call: OpenCall, now: Instant) {
-        let ForwardedCall { arrived_at, wait, .. } = call.forwarded;
-        let Some(index) = self.select_link(call.tried_links, now) else {
-            if now < self.last_usable_at.min(*call.unsent_since.get_or_insert(now)) + LINK_TIMEOUT {
-                return self.unsent_calls.push(call);
-            }
+    fn list_links(&self, is_match: fn(Health) -> bool) -> ExecutorSet {
+        ExecutorSet::from_count(self.links.len()).filter(|index| is_match(self.links[index].get_health()))
+    }
+
+    fn send_call(&mut self, tag: u64, mut call: OpenCall, now: Instant) {
+        if let Some(index) = self.select_link(call.tried_links, now) {
+            return self.send_to_link(tag, call, index, now);
+        }
+        if now < self.last_usable_at.min(*call.unsent_since.get_or_insert(now)) + LINK_TIMEOUT {
+            self.unsent_tags.push(tag);
+        } else if call.list_awaited_links().is_empty() {
             let Link { target, last_error, .. } = &self.links[0];
             let cause = last_error.as_ref().map_or("it is silent or recovering", |error| &error.message);
             return call.fail(report_unavailable_group(self.key.1, format_args!("{}: {cause}", target.name)));
-        };
-        self.last_tag += 1;
-        let wait_ms = Some(wait.saturating_sub(now - arrived_at).as_millis() as u32);
-        let copy = Call { tag: self.last_tag, wait_ms, ..call.forwarded.call.clone() };
-        self.links[index].queue_call(copy, call.is_held_backup());
-        call.tried_links.insert(index);
-        call.unsent_since = None;
-        self.sent_calls.insert(self.last_tag, (index, call));
+        } else {
+            call.unsent_since = None;
+        }
+        self.calls.insert(tag, call);
     }
 
-    fn handle_replies(&mut self, batch: ReplyBatch, now: Instant) {
+    fn send_to_link(&mut self, tag: u64, mut call: OpenCall, index: usize, now: Instant) {
+        let is_delayed = call.unsent_since.is_some() || !call.tried_links.is_empty();
+        let delay = is_delayed.then(|| now - call.forwarded.arrived_at + self.links[index].target.round_trip / 2);
+        self.links[index].queue_call(call.create_message(tag, index, now, delay), call.is_held_backup());
+        self.calls.insert(tag, call);
+    }
+
+    fn handle_replies(&mut self, index: usize, batch: ReplyBatch, now: Instant) {
         for tag in batch.acknowledged_tags {
-            if let Some((_, call)) = self.sent_calls.get_mut(&tag).filter(|(_, call)| !call.is_acknowledged) {
-                (call.is_acknowledged, call.is_in_doubt) = (true, true);
+            if let Some(call) = self.calls.get_mut(&tag).filter(|call| !call.is_acknowledged) {
+                call.is_acknowledged = true;
                 call.forwarded.acknowledge();
             }
         }
-        batch.waiting_tags.iter().filter_map(|tag| self.sent_calls.get(tag)).for_each(|(_, call)| call.forwarded.report_wait());
+        batch.waiting_tags.iter().filter_map(|tag| self.calls.get(tag)).for_each(|call| call.forwarded.report_wait());
         for reply in batch.provisional_replies {
-            if let Some((_, call)) = self.sent_calls.get(&reply.tag) {
+            if let Some(call) = self.calls.get_mut(&reply.tag) {
+                call.skips_read = true;
                 call.forwarded.report_provisional(reply.provisional);
             }
         }
         for Reply { tag, result } in batch.replies {
-            let Some((_, mut call)) = self.sent_calls.remove(&tag) else { continue };
+            let Some(mut call) = self.calls.remove(&tag) else { continue };
+            let is_read = call.readers.contains(index);
+            call.holders.remove(index);
+            call.readers.remove(index);
+            let result = result.unwrap_or_else(create_pending_answer);
+            let is_pending = matches!(
+                result,
+                reply::Result::Answer(IntentAnswer { status: Some(intent_answer::Status::Pending(_)) })
+            );
             match result {
-                Some(reply::Result::Error(error)) if error.code == ErrorCode::Recovering.to_code() => {
-                    self.send_call(call, now);
+                reply::Result::Error(error) if !is_read || error.code != ErrorCode::MissingScope.to_code() => {
+                    self.handle_error(tag, call, error.into(), now)
                 }
-                // An executor that gives an error has not started the call, even if it has acknowledged it.
-                Some(reply::Result::Error(error)) => {
-                    call.is_in_doubt &= call.tried_links.len() > 1;
-                    call.fail(error.into());
+                // Only the reply to a copy tells a conflict.
+                _ if is_read && !is_pending => {
+                    call.skips_read = true;
+                    self.send_to_link(tag, call, index, now);
                 }
-                result => call.forwarded.finish(result.unwrap_or_else(create_pending_answer)),
+                // Without a quorum a read is `pending` for an unknown id too.
+                _ if is_read && !call.is_in_doubt() => call.fail(self.report_late_call()),
+                result => call.forwarded.finish(result),
             }
         }
     }
 
-    /// Gives up the copies for which `is_lost` holds. It gets the index of the link, and the call.
-    fn withdraw_calls(&mut self, is_lost: impl Fn(usize, &OpenCall) -> bool) {
-        let mut calls = Vec::from_iter(self.sent_calls.extract_if(|_, (index, call)| is_lost(*index, call)));
-        calls.sort_unstable_by_key(|(tag, _)| *tag);
-        let calls = calls.into_iter().map(|(_, (_, call))| OpenCall { is_in_doubt: true, ..call });
-        self.unsent_calls.extend(calls.filter(|call| !call.is_held_backup()));
+    fn report_late_call(&self) -> ApiError {
+        report_unavailable_group(self.key.1, "none has taken the intent within its window")
+    }
+
+    /// An executor that gives an error has not started the call, even if it has acknowledged it.
+    fn handle_error(&mut self, tag: u64, mut call: OpenCall, error: ApiError, now: Instant) {
+        let has_working_link =
+            !(call.list_awaited_links() - self.list_links(|health| health == Health::Unavailable)).is_empty();
+        let is_unknown = error.has_code(ErrorCode::UnknownIntent) && call.forwarded.has_effect();
+        // A client retries any other error within the window, so it gets `pending` at once.
+        let is_lasting = !error.is_transient() || error.has_code(ErrorCode::Stopped);
+        if error.has_code(ErrorCode::Recovering) && !has_working_link {
+            if call.unsent_since.is_none() {
+                return self.send_call(tag, call, now);
+            }
+        } else if has_working_link {
+            // The reply from that link decides.
+        } else if is_lasting && call.is_in_doubt() && !call.has_lost_copy {
+            call.rejected_at.get_or_insert(now);
+        } else {
+            return call.fail(if is_unknown { self.report_late_call() } else { error });
+        }
+        self.calls.insert(tag, call);
+    }
+
+    /// Gives up the copies at the link `index`, whose stream has ended.
+    fn withdraw_calls(&mut self, index: usize, now: Instant) {
+        self.calls.retain(|&tag, call| {
+            let was_awaited = call.list_awaited_links().contains(index);
+            call.has_lost_copy |= call.holders.contains(index);
+            call.holders.remove(index);
+            call.readers.remove(index);
+            let needs_link = was_awaited && call.list_awaited_links().is_empty() && call.unsent_since.is_none();
+            if needs_link {
+                call.unsent_since = Some(now);
+                self.unsent_tags.push(tag);
+            }
+            !(needs_link && call.is_held_backup())
+        });
         self.healths.clear();
     }
 
-    /// After a change of a link's health, moves the calls from silent links to usable ones, and sends those that wait.
+    /// After a change of a link's health, copies the calls at silent links to usable ones, and sends those that wait.
     fn reassign_calls(&mut self, now: Instant) {
         if self.links.iter().map(Link::get_health).eq(self.healths.iter().copied()) {
             return;
         }
-        let list_links = |links: &[Link], is_match: fn(Health) -> bool| {
-            ExecutorSet::from_count(links.len()).filter(|index| is_match(links[index].get_health()))
-        };
         if !self.is_idle() {
             self.select_link(ExecutorSet::EMPTY, now);
         }
-        let failed = list_links(&self.links, |health| health == Health::Unavailable);
-        let usable = list_links(&self.links, |health| health < Health::Connecting);
-        self.withdraw_calls(|index, call| failed.contains(index) && !(usable - call.tried_links).is_empty());
+        let failed = self.list_links(|health| health == Health::Unavailable);
+        let usable = self.list_links(|health| health < Health::Connecting);
+        for (&tag, call) in &mut self.calls {
+            let is_stuck = (call.list_awaited_links() - failed).is_empty() && !(usable - call.tried_links).is_empty();
+            if is_stuck && !call.is_held_backup() && call.unsent_since.is_none() && call.rejected_at.is_none() {
+                call.unsent_since = Some(now);
+                self.unsent_tags.push(tag);
+            }
+        }
         self.send_unsent_calls(now);
         self.healths = self.links.iter().map(Link::get_health).collect();
     }
@@ -281,18 +307,27 @@ impl Relay {
         if self.links.iter().any(|link| link.get_health() < Health::Connecting) {
             self.last_usable_at = now;
         }
-        std::mem::take(&mut self.unsent_calls).into_iter().for_each(|call| self.send_call(call, now));
+        let mut tags = std::mem::take(&mut self.unsent_tags);
+        tags.sort_unstable();
+        for tag in tags {
+            if let Entry::Occupied(entry) = self.calls.entry(tag)
+                && entry.get().unsent_since.is_some()
+            {
+                let call = entry.remove();
+                self.send_call(tag, call, now);
+            }
+        }
     }
 
     fn handle_tick(&mut self, now: Instant) {
         let mut awaited_links = ExecutorSet::EMPTY;
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
-            self.update_targets();
+            self.update_targets(now);
             self.expire_calls(now);
             self.send_unsent_calls(now);
-            let waiting_calls = self.sent_calls.values().filter(|(_, call)| !call.is_held_backup());
-            awaited_links = waiting_calls.map(|(index, _)| *index).collect();
+            let waiting_calls = self.calls.values().filter(|call| !call.is_held_backup());
+            awaited_links = waiting_calls.fold(awaited_links, |links, call| links | call.list_awaited_links());
             // The return of a group must show without a call that waits for it.
             self.select_link(ExecutorSet::EMPTY, now);
         }
@@ -300,16 +335,19 @@ impl Relay {
     }
 
     fn expire_calls(&mut self, now: Instant) {
+        let failed = self.list_links(|health| health == Health::Unavailable);
         let is_overdue = |call: &OpenCall| {
             let wait = if call.is_held_backup() { Duration::ZERO } else { call.forwarded.wait };
-            now >= call.forwarded.arrived_at + wait + REPLY_MARGIN
+            let is_silent = (call.holders - failed).is_empty();
+            call.unsent_since.is_none() && now >= call.forwarded.arrived_at + wait + REPLY_MARGIN
+                || is_silent && call.rejected_at.is_some_and(|rejected_at| now >= rejected_at + LINK_TIMEOUT)
         };
-        let calls = self.sent_calls.extract_if(|_, (_, call)| is_overdue(call)).map(|(_, (_, call))| call);
+        let calls = self.calls.extract_if(|_, call| is_overdue(call)).map(|(_, call)| call);
         calls.filter(|call| !call.is_held_backup()).for_each(|call| call.forwarded.finish(create_pending_answer()));
     }
 
     /// Closes the link to each executor that has moved or been replaced.
-    fn update_targets(&mut self) {
+    fn update_targets(&mut self, now: Instant) {
         let config = self.forwarder.config.load_full();
         if Arc::ptr_eq(&config, &self.config) {
             return;
@@ -318,7 +356,7 @@ impl Relay {
             let is_outdated = |link: &Link| link.target.name == target.name && link.target != target;
             if let Some(index) = self.links.iter().position(is_outdated) {
                 self.links[index] = Link::new(target);
-                self.withdraw_calls(|link_index, _| link_index == index);
+                self.withdraw_calls(index, now);
             }
         }
         self.config = config;

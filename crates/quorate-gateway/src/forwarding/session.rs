@@ -39,6 +39,8 @@ pub(super) struct ForwardedCall {
     pub call: Call,
     pub is_backup: bool,
     pub arrived_at: Instant,
+    /// The cluster's time at the arrival.
+    arrived_ms: u64,
     pub wait: Duration,
     session: Arc<ForwardingSession>,
 }
@@ -112,7 +114,7 @@ impl ForwardingSession {
             self.queue.lock().open_count += 1;
             self.usage.waiting_call_count.fetch_add(1, Relaxed);
         }
-        ForwardedCall { call, is_backup, arrived_at, wait: Duration::ZERO, session: self.clone() }
+        ForwardedCall { call, is_backup, arrived_at, arrived_ms: 0, wait: Duration::ZERO, session: self.clone() }
     }
 
     /// Returns the replies that have arrived. The next one wakes `waker`.
@@ -161,12 +163,21 @@ impl ForwardedCall {
     /// Sets the wait, and the default trigger time. The window starts now, however long the way to the owner takes.
     fn complete_request(&mut self, service: &Service, has_trigger_time: bool) -> Result<(), ApiError> {
         self.wait = Duration::from_millis(resolve_wait_ms(self.call.wait_ms)?.into());
+        self.arrived_ms = service.engine.get_time_ms();
         if let (Some(Operation::Submit(bytes)), false) = (&mut self.call.operation, has_trigger_time) {
             let mut encoded_intent = bytes.to_vec();
             Intent::append_trigger_time(service.create_validator().get_default_trigger_time_ms()?, &mut encoded_intent);
             *bytes = encoded_intent.into();
         }
         Ok(())
+    }
+
+    /// Returns the id of an intent whose window was open at its arrival, and has ended `delay` later. A dry run has none.
+    pub fn find_late_id(&self, delay: Duration) -> Option<String> {
+        let Some(Operation::Submit(bytes)) = &self.call.operation else { return None };
+        let remaining_ms = IntentHeader::from_encoded_intent(bytes).ok()?.deadline_ms?.checked_sub(self.arrived_ms)?;
+        let intent = (delay >= Duration::from_millis(remaining_ms)).then(|| Intent::decode(bytes.clone()))?.ok()?;
+        (!intent.is_dry_run).then_some(intent.intent_id)
     }
 
     pub fn has_effect(&self) -> bool {
@@ -200,7 +211,10 @@ impl ForwardedCall {
     fn update_queue(&self, update: impl FnOnce(&mut ReplyQueue)) {
         let mut queue = self.session.queue.lock();
         let batch = &queue.batch;
-        let queued_count = batch.replies.len() + batch.acknowledged_tags.len() + batch.waiting_tags.len() + batch.provisional_replies.len();
+        let queued_count = batch.replies.len()
+            + batch.acknowledged_tags.len()
+            + batch.waiting_tags.len()
+            + batch.provisional_replies.len();
         if !self.is_backup || queued_count < MAX_QUEUED_REPLY_COUNT {
             update(&mut queue);
         }

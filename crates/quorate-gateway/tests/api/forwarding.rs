@@ -9,10 +9,11 @@ use quorate_api::proto::{CallBatch, ReplyBatch, StreamOutcomesRequest, intent_an
 use quorate_api::{Intent, format_intent_json};
 use quorate_cluster::emulator::PortAllocator;
 use quorate_config::{ClusterPlan, GroupId, InitializedCluster, TlsIdentity, initialize_cluster};
-use quorate_gateway::{Engine, Gateway, GatewaySettings, Rejection, Reply, serve};
+use quorate_gateway::{Engine, Gateway, GatewaySettings, Preview, Rejection, Reply, serve};
 use quorate_types::{Answer, BlockTime, IntentKey, Outcome};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::task::JoinHandle;
 use tonic::Streaming;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
@@ -22,6 +23,8 @@ use crate::scripted_engine::{Script, ScriptedEngine, create_outcome};
 
 /// The indexes of the executors of `g1`. The tests call executor 0.
 const OWNERS: [usize; 3] = [3, 4, 5];
+/// Longer than any test needs it.
+const STALL_DURATION: Duration = Duration::from_secs(60);
 
 struct TwoGroups {
     cluster: InitializedCluster,
@@ -82,6 +85,10 @@ impl TwoGroups {
         OWNERS.iter().for_each(|&index| *self.engines[index].script.lock() = script.clone());
     }
 
+    fn stall_engines(&self, indexes: &[usize], duration: Duration) {
+        indexes.iter().for_each(|&index| *self.engines[index].stalled_until.lock() = Instant::now() + duration);
+    }
+
     fn list_ids(&self, group: u32) -> impl Iterator<Item = String> + use<> {
         let map = self.cluster.configs[0].document.partition_map.clone();
         let ids = (0..).map(|number| format!("id/{number}"));
@@ -96,11 +103,18 @@ impl TwoGroups {
         indexes.iter().map(|&index| self.engines[index].requests.lock().len()).sum()
     }
 
-    async fn send_request(&self, target: &str, body: Option<Value>) -> (u16, Value) {
+    fn send_request(&self, target: &str, body: Option<Value>) -> impl Future<Output = (u16, Value)> + use<> {
         let url = format!("{}{target}", self.cluster.configs[0].get_own_member().api_url);
         let request = body.map_or(self.http_client.get(&url), |body| self.http_client.post(&url).json(&body));
-        let response = request.bearer_auth(self.cluster.tokens[0].expose_secret()).send().await.unwrap();
-        (response.status().as_u16(), response.json().await.unwrap())
+        let request = request.bearer_auth(self.cluster.tokens[0].expose_secret());
+        async move {
+            let response = request.send().await.unwrap();
+            (response.status().as_u16(), response.json().await.unwrap())
+        }
+    }
+
+    fn spawn_submit(&self, intent: &Intent) -> JoinHandle<(u16, Value)> {
+        tokio::spawn(self.send_request("/v1/intents?wait_ms=60000", Some(format_intent_json(intent))))
     }
 
     /// Repeats the request while a stall of this process makes a group seem down, which ends in a 202 or a 503.
@@ -276,6 +290,72 @@ async fn lost_copy_is_pending_and_a_dead_group_fails_only_its_own_keys() {
     groups.set_script(Script::Submit);
     groups.start_gateway(5);
     assert_eq!(groups.submit(&groups.create_foreign_intent(1)).await.1["status"], "submitted");
+}
+
+#[tokio::test]
+async fn call_gets_the_error_that_each_of_its_copies_has_got_after_a_stall() {
+    let groups = TwoGroups::start();
+    groups.set_script(Script::Reject(Rejection::Stopped));
+    let intent = Intent { window_ms: 60_000, ..groups.create_foreign_intent(0) };
+    // A stall of this process for 2 s gives another response.
+    wait_until(async || {
+        groups.stall_engines(&OWNERS, STALL_DURATION);
+        let (earlier_count, call) = (groups.count_requests(&OWNERS), groups.spawn_submit(&intent));
+        let has_two_copies = || groups.count_requests(&OWNERS) >= earlier_count + 2;
+        wait_until(async || has_two_copies() || call.is_finished()).await;
+        groups.stall_engines(&OWNERS, Duration::ZERO);
+        get_error(&call.await.unwrap()) == (503, "stopped") && has_two_copies()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn copy_after_the_window_goes_only_to_an_executor_that_knows_the_id() {
+    for (is_known, expected_status) in [(false, "pending"), (true, "submitted")] {
+        let mut groups = TwoGroups::start();
+        (groups.gateways[4], groups.gateways[5]) = (None, None);
+        groups.add_outcomes(1, 0..usize::from(is_known));
+        let intent = Intent { window_ms: 50, ..groups.create_foreign_intent(0) };
+        groups.stall_engines(&[3], STALL_DURATION);
+        // A call that waits for the first connection may miss its window, and then reaches no engine.
+        let mut call = groups.spawn_submit(&intent);
+        wait_until(async || {
+            if call.is_finished() {
+                call = groups.spawn_submit(&intent);
+            }
+            groups.count_requests(&[3]) > 0
+        })
+        .await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        groups.start_gateway(4);
+        let (_, answer) = call.await.unwrap();
+        groups.stall_engines(&[3], Duration::ZERO);
+        assert_eq!((&answer["status"], groups.count_requests(&[4])), (&json!(expected_status), usize::from(is_known)));
+    }
+}
+
+#[tokio::test]
+async fn wait_for_a_pin_reaches_the_client_and_is_no_acknowledgement() {
+    let groups = TwoGroups::start();
+    groups.set_script(Script::Ignore);
+    let (sender, mut replies) = groups.open_stream().await;
+    let intent = Intent { window_ms: 60_000, ..groups.create_foreign_intent(0) };
+    let mut waiting_tags = Vec::new();
+    wait_until(async || {
+        if groups.count_requests(&OWNERS) == 0 {
+            sender.unbounded_send(CallBatch { calls: vec![create_call(7, &intent)], ..CallBatch::default() }).unwrap();
+        }
+        for (request, waiter) in groups.engines.iter().flat_map(|engine| engine.requests.lock().clone()) {
+            waiter.sink.push_preview(waiter.id, request.key, Preview::PinWait);
+        }
+        if let Ok(batch) = tokio::time::timeout(Duration::from_millis(100), replies.message()).await {
+            let batch = batch.unwrap().unwrap();
+            assert_eq!(batch.acknowledged_tags, [0; 0]);
+            waiting_tags = batch.waiting_tags;
+        }
+        waiting_tags.contains(&7)
+    })
+    .await;
 }
 
 #[tokio::test]
