@@ -234,7 +234,10 @@ fn find_earlier_peers(context: &Context) -> ExecutorSet {
 /// Returns the last slot in which the bytes of a known request or vote can land.
 pub fn find_last_slot(context: &Context, candidates: &Candidates, records: &Records) -> Slot {
     let cluster = &context.shared.cluster;
-    let pins = candidates.as_slice().iter().map(|candidate| candidate.request.pinned_slot);
-    let expiry_slots = pins.map(|slot| slot + cluster.settings.lifetime_slots);
+    // Only a build shows a request's own lifetime.
+    let expiry_slots = candidates.as_slice().iter().map(|candidate| {
+        let max_slot = candidate.request.pinned_slot + cluster.settings.lifetime_slots;
+        candidate.get_transaction().map_or(max_slot, |built| built.expiry_slot)
+    });
     expiry_slots.chain(records.find_max_expiry_slot(cluster.get_own_index())).max().unwrap_or(0)
 }

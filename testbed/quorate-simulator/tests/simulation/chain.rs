@@ -140,6 +140,32 @@ fn short_lifetime_shortens_the_wait_for_a_refusal() {
 }
 
 #[test]
+fn takeover_after_a_failed_ingress_waits_only_for_the_short_lifetime() {
+    let chain = ChainSettings {
+        skip_fraction: 0.0,
+        fork_fraction: 0.0,
+        finality_block_count: 0,
+        queued_fraction: 0.0,
+        ..CHAIN
+    };
+    let mut world =
+        start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 64, ..create_settings() });
+    let loss =
+        world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets(ALL));
+    let price = NonZeroU8::new(SHORT_LIFETIME_PRICE);
+    world.fire_trigger(&Trigger { compute_unit_price: price, ..create_trigger(A) });
+    world.run_for(400 * MS);
+    world.undo_fault(loss);
+    let kill = world.apply_fault(FaultKind::Kill.with_targets([A]));
+    // The request's lifetime is 32 slots.
+    world.run_for(40 * 200 * MS);
+    let statuses = Vec::from_iter(world.list_outcomes(B).iter().map(|outcome| outcome.status));
+    assert_eq!(statuses.first(), Some(&OutcomeStatus::Refused { reason: RefusalReason::LedgerTimeout }));
+    world.undo_fault(kill);
+    finish_run(&mut world);
+}
+
+#[test]
 fn ingress_whose_node_omits_a_landing_answers_before_the_expiry() {
     let chain = ChainSettings {
         skip_fraction: 0.0,
