@@ -98,9 +98,7 @@ impl PinWaits {
                         if decision == PinDecision::AwaitPoll {
                             solana.request_poll();
                         }
-                        if elapsed_us >= WAIT_REPORT_DELAY_US
-                            && !std::mem::replace(&mut entry.is_reported, true)
-                        {
+                        if elapsed_us >= WAIT_REPORT_DELAY_US && !std::mem::replace(&mut entry.is_reported, true) {
                             let (request, waiter) = &entry.call;
                             waiter.sink.push_preview(waiter.id, request.key, Preview::PinWait);
                         }

@@ -83,7 +83,8 @@ impl DefaultPinWait {
     ) -> PinDecision {
         let is_within_share =
             |divisor: u64| now_us < self.arrived_us + MAX_WAIT_US.min((self.deadline_us - self.arrived_us) / divisor);
-        let (has_time, may_await_poll) = (is_within_share(2), is_within_share(if self.needs_newest_block { 2 } else { 4 }));
+        let (has_time, may_await_poll) =
+            (is_within_share(2), is_within_share(if self.needs_newest_block { 2 } else { 4 }));
         let is_new =
             |reading: &NodeReading| reading.sent_us >= self.arrived_us && reading.solana_slot >= self.min_solana_slot;
         self.polled_slot = self.polled_slot.or(reading.filter(is_new).map(|reading| reading.height));
@@ -149,14 +150,25 @@ mod tests {
         run_steps_with_gaps(&mut wait, steps, PinGaps::default(), false)
     }
 
-    fn run_steps_with_gaps(wait: &mut DefaultPinWait, steps: &[Step], pin_gaps: PinGaps, reads_stream: bool) -> Vec<PinDecision> {
+    fn run_steps_with_gaps(
+        wait: &mut DefaultPinWait,
+        steps: &[Step],
+        pin_gaps: PinGaps,
+        reads_stream: bool,
+    ) -> Vec<PinDecision> {
         let choose_pin = |&(now_ms, reading, pin_slot, landing_slot): &Step| {
             let reading = reading.map(|(sent_ms, height)| NodeReading {
                 sent_us: sent_ms * 1000,
                 height,
                 solana_slot: 2 * height,
             });
-            wait.choose_pin(now_ms * 1000, reading, landing_slot, &NodeState { pin_slot, pin_gaps, ..NodeState::default() }, || reads_stream)
+            wait.choose_pin(
+                now_ms * 1000,
+                reading,
+                landing_slot,
+                &NodeState { pin_slot, pin_gaps, ..NodeState::default() },
+                || reads_stream,
+            )
         };
         steps.iter().map(choose_pin).collect()
     }

@@ -59,8 +59,10 @@ impl LedgerState {
             let (slot, previous) = (window.get_newest_slot(), self.feed.load_full());
             let previous = previous.filter(|feed| feed.window.get_newest_slot() >= slot);
             // A window of the same slots may have further accounts.
-            let has_new_accounts =
-                |feed: &Feed| feed.window.get_newest_slot() == slot && feed.window.find_incomplete_slots() != IncompleteSlots::default();
+            let has_new_accounts = |feed: &Feed| {
+                feed.window.get_newest_slot() == slot
+                    && feed.window.find_incomplete_slots() != IncompleteSlots::default()
+            };
             if previous.as_deref().is_none_or(has_new_accounts) {
                 let updated_us = previous.map_or_else(get_monotonic_us, |feed| feed.updated_us);
                 self.feed.store(Some(Arc::new(Feed { window, updated_us })));

@@ -168,7 +168,9 @@ pub(super) fn choose_pin(
     incomplete_slots: &[IncompleteSlots; MAX_EXECUTOR_COUNT],
 ) -> (Slot, PinGaps) {
     let own_index = cluster.get_own_index();
-    let Some(radius_us) = cluster.find_quorum_delay_us(ignored) else { return (newest_slots[own_index], PinGaps::default()) };
+    let Some(radius_us) = cluster.find_quorum_delay_us(ignored) else {
+        return (newest_slots[own_index], PinGaps::default());
+    };
     let active = cluster.members - ignored;
     let is_held_by_quorum = |&slot: &Slot| {
         (active | recovering).filter(|index| newest_slots[index] >= slot).len() >= cluster.get_quorum_size()
@@ -191,7 +193,8 @@ pub(super) fn choose_pin(
     let pin_slot = find_slot(IncompleteSlots::is_newest_complete)
         .or_else(|| find_slot(IncompleteSlots::is_newest_polled))
         .unwrap_or(pin_slot);
-    let next_holders = active.filter(|index| find_masks(index, pin_slot + 1).is_none_or(IncompleteSlots::is_newest_polled));
+    let next_holders =
+        active.filter(|index| find_masks(index, pin_slot + 1).is_none_or(IncompleteSlots::is_newest_polled));
     let gaps = PinGaps {
         lacks_polled_accounts: !has_quorum(pin_slot, IncompleteSlots::is_newest_polled),
         lacks_streamed_accounts: !has_quorum(pin_slot, IncompleteSlots::is_newest_complete),

@@ -30,7 +30,8 @@ fn slot_that_a_peer_reported_before_a_partition_does_not_lower_the_pin() {
 
 /// Returns the pin of an executor that has slot 100, like its only peer. Each has a pair of masks: unpolled and unstreamed.
 fn choose_pin(own_masks: (u8, u8), peer_masks: (u8, u8)) -> (u64, PinGaps) {
-    let [own_slots, peer_slots] = [own_masks, peer_masks].map(|(unpolled, unstreamed)| IncompleteSlots { unpolled, unstreamed });
+    let [own_slots, peer_slots] =
+        [own_masks, peer_masks].map(|(unpolled, unstreamed)| IncompleteSlots { unpolled, unstreamed });
     let mut tracker = create_tracker(3);
     assert!(tracker.handle_packet(1_000, 1, &Incarnations::default()));
     let mut heartbeat =

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use quorate_api::{Intent, format_intent_json, format_signature};
@@ -18,8 +19,11 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 pub const EXECUTOR_COUNT: usize = 5;
-/// These tests check answers, not latency, and must pass on a slow machine.
-pub const WINDOW_MS: u32 = 1_500;
+/// These tests check answers, not latency, and must pass on a host that stalls a process.
+pub const WINDOW_MS: u32 = 10_000;
+/// A call is repeated for about 10 s at most. Three calls of a test may need repeats, and a quarter of its calls in addition.
+const MAX_REPEAT_COUNT: usize = 200;
+const MAX_REPEATED_CALL_COUNT: usize = 3;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ACCOUNT_COUNT: u32 = 100;
@@ -28,6 +32,8 @@ pub struct TestCluster {
     pub cluster: LocalCluster,
     pub description: ClusterDescription,
     http_client: reqwest::Client,
+    /// For each call of [`Self::submit`], how often it was repeated.
+    repeat_counts: Mutex<Vec<usize>>,
     directory: TempDir,
     _permit: ClusterPermit,
 }
@@ -61,7 +67,14 @@ impl TestCluster {
         cluster.wait_until_ready(TIMEOUT).unwrap();
         cluster.publish_description().unwrap();
         let http_client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap();
-        Self { description: cluster.get_description(), cluster, http_client, directory, _permit: permit }
+        Self {
+            description: cluster.get_description(),
+            cluster,
+            http_client,
+            repeat_counts: Mutex::default(),
+            directory,
+            _permit: permit,
+        }
     }
 
     pub fn apply_fault(&self, kind: FaultKind, target: &str) -> FaultId {
@@ -172,18 +185,32 @@ impl TestCluster {
         self.send_request(self.http_client.post(url).json(&format_intent_json(intent))).await
     }
 
-    /// Returns the body of a final answer. An executor whose peers were starved of CPU time for a moment answers
-    /// `no_quorum` without starting the intent, which is then sent again, as the SDKs do.
+    /// Returns the body of a final answer. After a stall of its peers or the ledger, an executor gives `no_quorum` or
+    /// `stale_feed` without starting the intent, which is then sent again, as the SDKs do.
     pub async fn submit(&self, executor: usize, intent: &Intent) -> Value {
-        let deadline = Instant::now() + TIMEOUT;
+        let mut repeat_count = 0;
         loop {
             let (status, body) = self.post_intent(executor, intent, 30_000).await;
-            if body["error"]["code"] != "no_quorum" || Instant::now() >= deadline {
-                assert_eq!(status, 200, "{body}");
+            if !matches!(body["error"]["code"].as_str(), Some("no_quorum" | "stale_feed"))
+                || repeat_count == MAX_REPEAT_COUNT
+            {
+                assert_eq!(status, 200, "repeat_count={repeat_count}: {body}");
+                self.record_repeats(repeat_count);
                 return body;
             }
+            repeat_count += 1;
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn record_repeats(&self, repeat_count: usize) {
+        let mut repeat_counts = self.repeat_counts.lock().unwrap();
+        repeat_counts.push(repeat_count);
+        let repeated_call_count = repeat_counts.iter().filter(|&&count| count > 0).count();
+        assert!(
+            repeated_call_count <= MAX_REPEATED_CALL_COUNT + repeat_counts.len() / 4,
+            "repeat_counts={repeat_counts:?}"
+        );
     }
 
     /// Returns the distinct signatures that have arrived at the ledger for `intent_id`, accepted or not.

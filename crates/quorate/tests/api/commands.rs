@@ -42,9 +42,12 @@ async fn submit_status_and_explain_report_a_divergent_executor() {
     assert!(cluster.run_command(&["explain", "divergent"]).1.contains("FIRST DIFFERENCE"));
 
     cluster.apply_fault(FaultKind::Kill, "eu-central-1");
-    wait_until(async || cluster.run_json_command(&["status"]).1["quorum_margin"] == 1).await;
-    let (exit_code, text) = cluster.run_command(&["status"]);
-    assert!(exit_code == 0 && text.starts_with("serving: 4 of 5") && text.contains("(last in prices)"), "{text}");
+    wait_until(async || {
+        let (exit_code, text) = cluster.run_command(&["status"]);
+        let has_margin = text.starts_with("serving: 4 of 5 executors answered, quorum margin 1");
+        exit_code == 0 && has_margin && text.contains("(last in prices)")
+    })
+    .await;
     cluster.apply_fault(FaultKind::Kill, "us-east");
     wait_until(async || cluster.run_command(&["status"]).0 == 1).await;
     assert_eq!(cluster.run_json_command(&["stop"]).1["is_effective"], false);

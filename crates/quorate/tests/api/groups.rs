@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use quorate_api::Intent;
+use quorate::reports::{ClusterExport, ClusterGroups, ExportFilter};
+use quorate_client::ClientOptions;
 use quorate_transaction::encode_intent_address;
 use quorate_types::{GroupId, IntentKey, PartitionMap};
 use serde_json::{Value, json};
@@ -12,7 +13,6 @@ use crate::health::send_transfer;
 use crate::spending::{create_transfer, submit_transfer};
 
 const GROUP_COUNT: usize = 2;
-const LONG_WINDOW_MS: u32 = 10_000;
 
 async fn start_cluster() -> TestCluster {
     TestCluster::start_with(|options| {
@@ -49,7 +49,7 @@ async fn each_group_spends_its_share_and_audits_its_own_keys() {
     for group_index in 0..GROUP_COUNT {
         let (own, other) = (list_executors(group_index).start, list_executors(1 - group_index).start);
         let intent_id = find_id(group_index, "share");
-        let intent = Intent { window_ms: LONG_WINDOW_MS, ..create_transfer(&cluster, &intent_id, 500) };
+        let intent = create_transfer(&cluster, &intent_id, 500);
         for executor in [other, own] {
             assert_eq!(cluster.submit(executor, &intent).await["status"], "submitted");
         }
@@ -96,6 +96,12 @@ async fn commands_cover_every_group_and_report_a_dead_one() {
     wait_until(async || cluster.get(0, "/v1/status?group=g1").await.1["group"] == "g1").await;
     assert_eq!(cluster.get(0, "/v1/status?group=g2").await.0, 400);
 
+    // Without the cluster document, the endpoints of one group look like the whole cluster.
+    let options = ClientOptions::from_config(&cluster.cluster.get_client_config(0).unwrap()).unwrap();
+    let first_group = ClusterGroups::discover_unchecked(&ClientOptions { ca_pem: None, ..options }).await.unwrap();
+    let error = ClusterExport::select(first_group, None, ExportFilter::default(), None).await.err().unwrap();
+    assert!(error.to_string().contains("the cluster has several groups"), "{error:#}");
+
     assert_command(&cluster, &["stop"], 0, "g1-us-east-1");
     for intent_id in [&live_id, &dead_id] {
         assert_command(&cluster, &["submit", intent_id, "--example", "liquidation"], 1, "error: stopped");
@@ -104,7 +110,7 @@ async fn commands_cover_every_group_and_report_a_dead_one() {
 
     cluster.apply_fault(quorate_cluster::FaultKind::Kill, "g0");
     let executor = list_executors(1).start;
-    let intent = Intent { window_ms: LONG_WINDOW_MS, ..create_intent(&live_id, 0) };
+    let intent = create_intent(&live_id, 0);
     assert_eq!(cluster.submit(executor, &intent).await["status"], "submitted");
     let (_, answer) = cluster.post_intent(executor, &create_intent(&dead_id, 1), 3_000).await;
     assert!(answer["error"]["code"] == "no_quorum" || answer["status"] == "pending", "{answer}");
