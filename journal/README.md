@@ -144,6 +144,7 @@ Each note has the cause of a bug, its fix and its test. Many of the rules that t
 - [A lagging or isolated ingress refused dry runs](bug-dry-run-refused.md)
 - [A dry run with a short wait stayed `pending`](bug-dry-run-stays-pending.md)
 - [An error for an intent that landed](bug-errors-after-acceptance.md)
+- [A forwarded call got `pending` during a stop, or `window_passed`](bug-forwarded-copies.md)
 - [A frozen default pin used up ids](bug-frozen-default-pin.md)
 - [Naming the default fee payer gave a conflict](bug-named-default-fee-payer-conflicts.md)
 - [The retention dropped intents that had no outcome yet](bug-retention-drops-accepted-intents.md)
@@ -259,6 +260,8 @@ Each note has the cause of a bug, its fix and its test. Many of the rules that t
 - [A failing Solana node kept its calls, and a dead fallback took them](bug-node-order.md)
 - [One Solana node's outage rejected every intent](bug-one-node-outage-rejects-all.md)
 - [A shared fallback node refused landed intents](bug-shared-fallback-refuses-landing.md)
+- [Strategies were refused just after a start](bug-pin-without-accounts.md)
+- [A version 1 transaction had a wrong provisional signature](bug-version-1-provisional-signature.md)
 - [A short memo ran out of compute units](bug-short-memo-runs-out-of-compute.md)
 - [A cold start on Solana read every block of the downtime](bug-solana-downtime.md)
 - [Smaller bugs of the Solana connection](bug-solana-leads.md)

@@ -16,7 +16,7 @@ A requested poll takes the turn of the next periodic one, so the request rate st
 **Strategies wait for the quorum's pin, and `instructions` do not.** A poll can miss a block, and then cannot vote on an action that reads its accounts. The quorum's pin avoids such blocks,
 and a refusal costs more than a heartbeat's delay. `instructions` read no account, so they take the new block at once.
 
-**The wait is acknowledged.** SDKs take an executor for stalled after about 50 ms without an acknowledgement, and would have sent every strategy's intent to all executors.
+**The wait is reported.** SDKs take an executor for stalled after about 50 ms without a response, and would have sent every strategy's intent to all executors. The first report was an acknowledgement, which [used up ids](bug-pin-without-accounts.md).
 
 ## The answered landing
 

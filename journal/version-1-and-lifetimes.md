@@ -16,7 +16,7 @@ The digest took the scalar of the first signature from a fixed offset, where ver
 ## The lifetime
 
 Each vote already names its expiry, and a refusal waits for the expiries in the closes. Fences, stops and the retention use the cluster's lifetime only as an upper bound, so each voter rejects a longer one, and no rule changed.
-In the simulator, a lost transaction with half of 32 slots is refused 16 to 19 slots after its pin, and one with the default after 32 to 35. An executor that takes over from a failed ingress still waits for the cluster's lifetime.
+In the simulator, a lost transaction with half of 32 slots is refused 16 to 19 slots after its pin, and one with the default after 32 to 35. An executor that takes over from a failed ingress uses the expiry of its own build: with half of 64 slots, the refusal comes 34 slots after the failure instead of 66.
 
 The SDKs' ladder goes on only after `ledger_timeout`, because a higher price cures no other refusal. That rule depends only on stored outcomes, so a restarted or redundant bot takes the same steps.
 
