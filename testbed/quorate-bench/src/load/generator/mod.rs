@@ -43,8 +43,6 @@ use crate::load::workload::Workload;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Triggers per second of one thread on shared CPUs. Fewer threads make larger batches and fewer wake-ups.
-const MAX_THREAD_RATE: f64 = 50_000.0;
 /// Many bots send one trigger per message, over connections whose state has left the CPU's caches.
 const MAX_THREAD_BOT_COUNT: usize = 75;
 
@@ -61,6 +59,17 @@ pub enum Protocol {
     Http,
     /// JSON over HTTP/2, with one connection per bot and executor.
     Http2,
+}
+
+impl Protocol {
+    /// Returns the triggers per second of one thread on shared CPUs. Fewer threads make larger batches and fewer wake-ups.
+    fn get_max_thread_rate(self) -> f64 {
+        match self {
+            Self::Grpc | Self::GrpcOnly => 50_000.0,
+            // Each trigger is a request of its own, which takes up to 100 us, and more while connections open.
+            Self::Http | Self::Http2 => 5_000.0,
+        }
+    }
 }
 
 pub struct GeneratorSettings<'a> {
@@ -98,8 +107,8 @@ impl Generator {
     pub fn connect(settings: GeneratorSettings) -> anyhow::Result<Self> {
         let GeneratorSettings { workload, client_configs, bot_tokens, local_addresses, protocol, clock } = settings;
         let bot_count = client_configs.iter().flatten().count() * workload.load.clients_per_region;
-        let threads: Vec<_> =
-            (0..choose_thread_count(workload, bot_count)?).map(BotThread::start).collect::<Result<_, _>>()?;
+        let thread_count = choose_thread_count(workload, protocol, bot_count)?;
+        let threads: Vec<_> = (0..thread_count).map(BotThread::start).collect::<Result<_, _>>()?;
 
         let groups = workload.to_groups()?;
         let history = Arc::new(OnceLock::new());
@@ -146,9 +155,9 @@ impl Generator {
 }
 
 /// Uses every CPU that the process was given, and otherwise as few threads as the load allows.
-fn choose_thread_count(workload: &Workload, bot_count: usize) -> anyhow::Result<usize> {
+fn choose_thread_count(workload: &Workload, protocol: Protocol, bot_count: usize) -> anyhow::Result<usize> {
     let slot_us = Settings::default().slot_ms as i64 * 1000;
-    let rate_thread_count = (compute_burst_rate(workload, slot_us) / MAX_THREAD_RATE).ceil() as usize;
+    let rate_thread_count = (compute_burst_rate(workload, slot_us) / protocol.get_max_thread_rate()).ceil() as usize;
     let shared_thread_count = rate_thread_count.max(bot_count.div_ceil(MAX_THREAD_BOT_COUNT));
     let thread_count =
         get_process_cpu_count().unwrap_or(shared_thread_count.min(thread::available_parallelism()?.get()));
