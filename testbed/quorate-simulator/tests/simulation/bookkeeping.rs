@@ -3,24 +3,12 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 
-use quorate_simulator::{
-    ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology,
-};
+use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 use quorate_types::{Answer, ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags, TokenId};
 
 use crate::cap_claims::sum_transfers;
 use crate::cap_faults::{assert_exact_usage, list_usage};
 use crate::fixture::*;
-
-/// A block is final after 16 s.
-const SLOW_CHAIN: ChainSettings = ChainSettings {
-    skip_fraction: 0.0,
-    fork_fraction: 0.0,
-    finality_block_count: 40,
-    queued_fraction: 0.0,
-    failure_fraction: 0.0,
-    awaits_finality: true,
-};
 
 fn get_token() -> TokenId {
     TokenId::from_name("capped")

@@ -8,15 +8,6 @@ use crate::fixture::*;
 
 const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
 const RECEIPT_LOSS: FaultKind = FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 };
-/// A block is final after 16 s.
-const SLOW_CHAIN: ChainSettings = ChainSettings {
-    skip_fraction: 0.0,
-    fork_fraction: 0.0,
-    finality_block_count: 40,
-    queued_fraction: 0.0,
-    failure_fraction: 0.0,
-    awaits_finality: true,
-};
 
 /// Returns what each running executor has spent and reserved.
 pub fn list_usage(world: &World) -> Vec<(u64, u64)> {

@@ -3,7 +3,9 @@
 use std::num::NonZeroU8;
 
 use quorate_simulator::checkers::{Guarantee, check_history};
-use quorate_simulator::{ChainSettings, FaultKind, MS, RunReport, SHORT_LIFETIME_PRICE, Scenario, Settings, Trigger};
+use quorate_simulator::{
+    ChainSettings, FaultKind, MS, RunReport, SHORT_LIFETIME_PRICE, Scenario, Settings, Trigger, World,
+};
 use quorate_types::{Answer, OutcomeStatus, RefusalReason};
 
 use crate::fixture::*;
@@ -17,6 +19,13 @@ const CHAIN: ChainSettings = ChainSettings {
     awaits_finality: true,
 };
 const LIFETIME_SLOTS: u64 = 4;
+
+/// Starts a cluster with Solana's slot length and lifetime, on a chain that fails some transactions and loses none.
+fn start_solana_world(finality_block_count: u64) -> World {
+    let chain =
+        ChainSettings { failure_fraction: CHAIN.failure_fraction, ..create_reliable_chain(finality_block_count) };
+    start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 32, ..create_settings() })
+}
 
 fn run_chain(chain: ChainSettings) -> RunReport {
     let settings =
@@ -115,15 +124,7 @@ fn known_issue_intent_is_refused_if_its_window_ends_during_a_fork() {
 #[test]
 fn short_lifetime_shortens_the_wait_for_a_refusal() {
     let [full_slot_count, short_slot_count] = [0, SHORT_LIFETIME_PRICE].map(|price| {
-        let chain = ChainSettings {
-            skip_fraction: 0.0,
-            fork_fraction: 0.0,
-            finality_block_count: 0,
-            queued_fraction: 0.0,
-            ..CHAIN
-        };
-        let mut world =
-            start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 32, ..create_settings() });
+        let mut world = start_solana_world(0);
         let fault = world
             .apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets(ALL));
         let call = world.fire_trigger(&Trigger { compute_unit_price: NonZeroU8::new(price), ..create_trigger(A) });
@@ -167,15 +168,7 @@ fn takeover_after_a_failed_ingress_waits_only_for_the_short_lifetime() {
 
 #[test]
 fn ingress_whose_node_omits_a_landing_answers_before_the_expiry() {
-    let chain = ChainSettings {
-        skip_fraction: 0.0,
-        fork_fraction: 0.0,
-        finality_block_count: 0,
-        queued_fraction: 0.0,
-        ..CHAIN
-    };
-    let mut world =
-        start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 32, ..create_settings() });
+    let mut world = start_solana_world(0);
     world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
     let call = world.fire_trigger(&create_trigger(A));
     world.run_for(600 * MS);
@@ -186,9 +179,7 @@ fn ingress_whose_node_omits_a_landing_answers_before_the_expiry() {
 
 #[test]
 fn executor_without_its_node_turns_clients_to_its_peers() {
-    let chain = ChainSettings { skip_fraction: 0.0, fork_fraction: 0.0, queued_fraction: 0.0, ..CHAIN };
-    let mut world =
-        start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 32, ..create_settings() });
+    let mut world = start_solana_world(CHAIN.finality_block_count);
     let fault = world.apply_fault(FaultKind::LedgerPartition.with_targets([A]));
     world.run_for(1_500 * MS);
     assert_eq!(ALL.map(|index| world.find_node_state(index).unwrap().is_slow), [true, false, false, false, false]);

@@ -1,19 +1,12 @@
 //! A default pin is at or after every landing that any executor has answered.
 
-use quorate_simulator::{ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World};
 use quorate_types::{ExecutorSet, RequestFlags};
 
 use crate::fixture::*;
 
 fn create_chain_settings() -> Settings {
-    let chain = ChainSettings {
-        skip_fraction: 0.0,
-        fork_fraction: 0.0,
-        finality_block_count: 1,
-        queued_fraction: 0.0,
-        failure_fraction: 0.0,
-        awaits_finality: true,
-    };
+    let chain = create_reliable_chain(1);
     Settings { chain: Some(chain), ..create_settings() }
 }
 

@@ -1,8 +1,8 @@
 use quorate_membership::RecoveryWait;
 use quorate_simulator::checkers::check_history;
 use quorate_simulator::{
-    CallId, FaultId, FaultKind, IntentHistory, RollbackScope, SECOND, Scenario, Settings, Trigger, World,
-    create_topology,
+    CallId, ChainSettings, FaultId, FaultKind, IntentHistory, RollbackScope, SECOND, Scenario, Settings, Trigger,
+    World, create_topology,
 };
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome};
 
@@ -13,6 +13,20 @@ pub const D: ExecutorIndex = 3;
 pub const E: ExecutorIndex = 4;
 pub const ALL: [ExecutorIndex; 5] = [A, B, C, D, E];
 pub const TIMEOUT_US: u64 = 20 * SECOND;
+/// A block is final after 16 s.
+pub const SLOW_CHAIN: ChainSettings = create_reliable_chain(40);
+
+/// Returns a ledger without receipts, which skips, abandons, queues and fails nothing.
+pub const fn create_reliable_chain(finality_block_count: u64) -> ChainSettings {
+    ChainSettings {
+        skip_fraction: 0.0,
+        fork_fraction: 0.0,
+        finality_block_count,
+        queued_fraction: 0.0,
+        failure_fraction: 0.0,
+        awaits_finality: true,
+    }
+}
 
 pub fn to_set(indexes: &[ExecutorIndex]) -> ExecutorSet {
     indexes.iter().copied().collect()

@@ -1,7 +1,7 @@
 //! An empty disk votes before it has the history.
 
 use quorate_membership::RecoveryWait;
-use quorate_simulator::{ActionKind, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
+use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome};
 use quorate_wire::Condition;
 
@@ -110,14 +110,7 @@ fn executor_with_a_gap_is_no_source_of_it() {
 
 #[test]
 fn default_pin_follows_a_landing_in_the_gap() {
-    let chain = ChainSettings {
-        skip_fraction: 0.0,
-        fork_fraction: 0.0,
-        finality_block_count: 0,
-        queued_fraction: 0.0,
-        failure_fraction: 0.0,
-        awaits_finality: true,
-    };
+    let chain = create_reliable_chain(0);
     let mut world = isolate_gap_beside_lagging_peers(Settings { chain: Some(chain), ..create_settings() });
     world.run_for(SECOND);
     fill_gaps(&mut world);

@@ -42,17 +42,23 @@ fn fee_payer_that_is_added_again_during_a_partition_causes_no_refusal() {
     expect_pending_until_healed(world);
 }
 
-#[test]
-fn fee_payer_that_is_added_after_three_disk_replacements_causes_no_refusal() {
+/// Returns a cluster whose second fee payer is in use, although E is cut off and does not watch it.
+fn add_fee_payer_during_partition() -> World {
     let mut world = start_world(create_settings());
     cut_from_peers(&mut world, E);
+    // The new disks do not wait for E to confirm the fee payer.
     for index in [A, B, C] {
         restart_executor(&mut world, index, FaultKind::Wipe);
         await_activation(&mut world, index);
     }
     world.apply_fault(FaultKind::SecondFeePayer.with_targets([A, B, C, D]));
     world.run_for(SECOND);
-    expect_pending_until_healed(world);
+    world
+}
+
+#[test]
+fn fee_payer_that_is_added_after_three_disk_replacements_causes_no_refusal() {
+    expect_pending_until_healed(add_fee_payer_during_partition());
 }
 
 /// Returns a cluster in which the intent has landed without a receipt, and only A and B get blocks, which omit it.
@@ -234,15 +240,7 @@ fn landing_that_two_connected_executors_overlook_reaches_their_outcome_streams()
 
 #[test]
 fn landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_stream() {
-    let mut world = start_world(create_settings());
-    cut_from_peers(&mut world, E);
-    // The new disks do not wait for E to confirm the fee payer.
-    for index in [A, B, C] {
-        restart_executor(&mut world, index, FaultKind::Wipe);
-        await_activation(&mut world, index);
-    }
-    world.apply_fault(FaultKind::SecondFeePayer.with_targets([A, B, C, D]));
-    world.run_for(SECOND);
+    let mut world = add_fee_payer_during_partition();
     let call = world.fire_trigger(&Trigger { action: ActionKind::SecondFeePayer, ..create_trigger(A) });
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     world.run_for(3 * SECOND);

@@ -8,14 +8,7 @@ use quorate_types::{Answer, Priority, RequestFlags, TokenId};
 use crate::fixture::*;
 
 /// A ledger without receipts.
-const CHAIN: ChainSettings = ChainSettings {
-    skip_fraction: 0.0,
-    fork_fraction: 0.0,
-    finality_block_count: 2,
-    queued_fraction: 0.0,
-    failure_fraction: 0.0,
-    awaits_finality: true,
-};
+const CHAIN: ChainSettings = create_reliable_chain(2);
 
 #[test]
 fn executor_without_a_retention_ends_a_settlement_that_is_past_the_retention_of_a_majority() {
