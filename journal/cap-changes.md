@@ -20,6 +20,24 @@ passes whenever the charges survive. We rejected blocking a period for any landi
 
 The first two tests passed with their mutations too. The simulator silently turns a third lost disk into a restart.
 
+## Disks that are rolled back in turn
+
+In seeds 2027164333 and 2027168008 a quorum blocked fewer units than had landed. A holder of a claim was rolled back, and started beside two peers that lacked the claim. It was unchecked, as
+it should be. But its start was complete, so the fault model permitted the loss of the other holders. All five then passed by "it has copied all four peers": a rollback leaves no mark, and
+that rule counted the first disk as intact.
+
+| Option | Result |
+| --- | --- |
+| An unchecked disk counts as lost in the fault model | It narrows the model again, for a state that can last a period. |
+| An unchecked start is logged as an override is | Safe. With one such disk and two that may be stale, only three checked peers or the coverage check prove anything. But the units are gone, so the cap stayed unchecked for the period. |
+| Also spend free units in place of the lost ones | The coverage check counts units, whichever they are, and the sum is exact. **Chosen.** |
+
+The cost: if three executors have started beside two absent ones and nobody knows the sum, the return of those two no longer ends the check. Seed 2027360926, one of 1,500, has that after an
+outage past the retention. No executor can tell it from the unsafe history, so the simulator's last probe may be refused in exactly that state.
+
+We also considered returning any surplus of spent units over the exact sum, which would end every blocked unit at once. Raising the limit by it lets the surplus stand in for lost units in a
+later coverage check. Dropping it needs agreement on the units, because an executor adopts again what three peers have. Neither was built.
+
 ## A change of `period_s`
 
 `apply` dated the change by the operator's clock. Every date fails somehow, because a document can arrive at any time.

@@ -32,7 +32,7 @@ impl<D: Driver> Node<D> {
         self.driver.sync_store().await;
         self.query_shards(ShardInput::Activate).await;
         let followed_slot = self.recovery.blocks.lock().get_followed_block().slot;
-        self.activate_spending(followed_slot);
+        self.activate_spending(followed_slot).await;
         // A clone's votes count until its fence.
         let newest_slot =
             self.slots.feed_slot.load(Ordering::Relaxed).max(self.slots.ledger_slot.load(Ordering::Relaxed));

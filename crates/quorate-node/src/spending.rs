@@ -86,12 +86,19 @@ impl<D: Driver> Node<D> {
     }
 
     /// Ends the start of the accounts, before the first vote.
-    pub(super) fn activate_spending(&self, followed_slot: Slot) {
-        let mut accounts = self.spending.lock_accounts();
-        accounts.activate(followed_slot);
-        let record = SpendingRecord::FirstSlot(self.slots.ledger_slot.load(Ordering::Relaxed));
-        accounts.apply_record(&record);
-        self.append_spending_records(Vec::from_iter((!accounts.is_empty()).then_some(record)));
+    pub(super) async fn activate_spending(&self, followed_slot: Slot) {
+        let has_loss = {
+            let mut accounts = self.spending.lock_accounts();
+            let loss = accounts.activate(followed_slot);
+            let record = SpendingRecord::FirstSlot(self.slots.ledger_slot.load(Ordering::Relaxed));
+            accounts.apply_record(&record);
+            let records = (!accounts.is_empty()).then_some(record).into_iter().chain(loss.clone());
+            self.append_spending_records(records.collect());
+            loss.is_some()
+        };
+        if has_loss {
+            self.driver.sync_log().await;
+        }
     }
 
     /// Notes that an operator has accepted the loss of a quorum's disks, which may have had every copy of a claim.

@@ -1,10 +1,11 @@
 //! When a starting executor, whose disk may have lost reservations, is *checked*: it may then reserve, and its reports count.
 //!
 //! - It has copied the used units of a quorum of checked peers, or of all peers while a quorum of the disks has no
-//!   [`SpendingLoss`]. The start's own copies usually suffice. Otherwise the reports supply the rest, account by account.
+//!   [`SpendingLoss`] and none has [`SpendingLoss::AnyDisk`]. The start's own copies usually suffice. Otherwise the reports supply the rest, account by account.
 //!   They name no intents, so a peer counts only once it has settled the reservations of its first report.
 //! - Or it passes the **coverage check**: the units that it and enough peers for a quorum have spent, and that none of
-//!   them has reserved, number at least the sum of the landed charges. Every quorum then blocks that many units.
+//!   them has reserved, number at least the sum of the landed charges. Every quorum then blocks that many units. If no
+//!   executor has some of them any more, free ones are spent in their place.
 //!
 //! A period that starts after the expiry of all lost reservations needs no check.
 
@@ -12,16 +13,16 @@ use quorate_types::{Cap, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{AccountId, AccountPage, SpendingCopy, SpendingLoss, SpendingRecord};
 
 use crate::Accounts;
-use crate::range_set::{ALL_UNITS, RangeSet};
+use crate::range_set::{ALL_UNITS, RangeSet, count_units};
 
 /// The peers whose used units this executor has.
 #[derive(Clone, Copy, Default)]
 struct Sources {
     all: ExecutorSet,
     checked: ExecutorSet,
-    /// The unchecked ones that have no loss, and those whose start was overridden.
+    /// The unchecked ones that have no loss, and those with [`SpendingLoss::AnyDisk`].
     intact: ExecutorSet,
-    overridden: ExecutorSet,
+    unbounded: ExecutorSet,
 }
 
 impl Sources {
@@ -31,14 +32,14 @@ impl Sources {
             _ if is_checked => self.checked.insert(peer),
             SpendingLoss::None => self.intact.insert(peer),
             SpendingLoss::OwnDisk => {}
-            SpendingLoss::AnyDisk => self.overridden.insert(peer),
+            SpendingLoss::AnyDisk => self.unbounded.insert(peer),
         }
     }
 
     fn are_sufficient(self, peers: ExecutorSet, quorum_size: usize, own_loss: SpendingLoss) -> bool {
         let intact_count = (self.intact | self.checked).len() + usize::from(own_loss == SpendingLoss::None);
-        let is_overridden = own_loss == SpendingLoss::AnyDisk || !(self.overridden - self.checked).is_empty();
-        self.checked.len() >= quorum_size || self.all == peers && intact_count >= quorum_size && !is_overridden
+        let is_unbounded = own_loss == SpendingLoss::AnyDisk || !(self.unbounded - self.checked).is_empty();
+        self.checked.len() >= quorum_size || self.all == peers && intact_count >= quorum_size && !is_unbounded
     }
 }
 
@@ -177,10 +178,12 @@ impl Accounts {
     }
 
     /// Ends the recovery, whose reservations the shards have restored. One beside only two peers has followed the blocks past the
-    /// expiry of its lost reservations, through `followed_slot`.
-    pub fn activate(&mut self, followed_slot: Slot) {
+    /// expiry of its lost reservations, through `followed_slot`. Returns the record that the log must sync before the start
+    /// completes.
+    pub fn activate(&mut self, followed_slot: Slot) -> Option<SpendingRecord> {
         self.start_check.lost_slot = self.start_check.lost_slot.max(followed_slot);
         self.start_check.is_active = true;
+        (!self.is_empty() && !self.is_start_checked()).then(|| self.record_loss(SpendingLoss::AnyDisk))
     }
 
     /// Reports the block through which the active executor has every landing.
@@ -217,15 +220,19 @@ impl Accounts {
     pub(crate) fn try_pass_check(&mut self, id: AccountId) -> bool {
         let has_coverage = self.has_coverage(id);
         let Some(account) = self.by_id.get_mut(&id) else { return false };
-        let mut sources = self.start_check.sources;
+        let (mut sources, mut reporters) = (self.start_check.sources, ExecutorSet::EMPTY);
         for peer in self.peers.iter() {
             let units = &account.check.peers[peer];
             let [all, checked] = units.windows.each_ref().map(|set| *set == ALL_UNITS.into());
             if all && units.unsettled.is_empty() {
                 sources.add_source(peer, checked, units.loss);
+                reporters.insert(peer);
             }
         }
         if !has_coverage && !sources.are_sufficient(self.peers, self.quorum_size, self.start_check.loss) {
+            if reporters == self.peers {
+                self.replace_lost_units(id);
+            }
             return false;
         }
         account.check.peers = Default::default();
@@ -235,17 +242,38 @@ impl Accounts {
         true
     }
 
-    fn has_coverage(&self, id: AccountId) -> bool {
-        let Some((account, sum)) = self.by_id.get(&id).zip(self.find_sum(id)) else { return false };
+    /// Returns the amount that the coverage check needs, once the sum includes every lost and every spent unit's landing.
+    fn find_covered_amount(&self, id: AccountId) -> Option<u64> {
+        let (account, sum) = self.by_id.get(&id).zip(self.find_sum(id))?;
         // A unit of a later landing must not stand in for a lost one.
         let min_slot = account.get_spent_slot().max(self.start_check.lost_slot);
-        if self.start_check.lost_time_s.is_none() || sum.slot < min_slot {
-            return false;
+        (self.start_check.lost_time_s.is_some() && sum.slot >= min_slot).then_some(sum.amount)
+    }
+
+    /// Spends as many free units as the sum exceeds those of all executors. It takes the lowest, so that all unchecked executors
+    /// choose the same. The coverage check counts units and not their landings, so it stays sound.
+    fn replace_lost_units(&mut self, id: AccountId) {
+        let Some((amount, account)) = self.find_covered_amount(id).zip(self.by_id.get_mut(&id)) else { return };
+        let mut missing_count = amount.saturating_sub(account.count_used_units());
+        if missing_count == 0 {
+            return;
         }
+        let mut free = RangeSet::from(ALL_UNITS);
+        free.remove_all(account.get_spent().iter().chain(account.reserved.as_set().iter()));
+        let take_units = |range: std::ops::Range<u64>| {
+            let count = count_units(&range).min(missing_count);
+            missing_count -= count;
+            (count > 0).then(|| range.start..range.start + count)
+        };
+        account.spend_units(free.iter().map_while(take_units), 0);
+    }
+
+    fn has_coverage(&self, id: AccountId) -> bool {
+        let Some((account, amount)) = self.by_id.get(&id).zip(self.find_covered_amount(id)) else { return false };
         let held =
             RangeSet::find_common(account.check.peers.iter().map(|units| &units.held), self.quorum_size - 1, ALL_UNITS);
         let mut covered = RangeSet::find_common([&held, account.get_spent()], 2, ALL_UNITS);
         covered.remove_all(account.reserved.as_set().iter());
-        covered.get_unit_count() >= sum.amount
+        covered.get_unit_count() >= amount
     }
 }

@@ -185,7 +185,8 @@ pub enum SpendingLoss {
     None,
     /// Its disk was empty or damaged at a start.
     OwnDisk,
-    /// An operator has overridden its start, so any number of disks may be lost.
+    /// Any number of disks may be lost: an operator has overridden its start, or it has completed a start unchecked, after which
+    /// the fault model permits the loss of further disks.
     AnyDisk,
 }
 

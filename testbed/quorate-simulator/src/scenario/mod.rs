@@ -142,6 +142,7 @@ impl Scenario {
         }
         world.run_for(max_round_trip_us + 20 * MS);
         let trigger = Trigger { window_ms: 1000, ..Trigger::new(PROBE_INTENT_NUMBER, 0) };
+        let is_blocked = world.is_cap_unverifiable();
         let call = world.fire_trigger(&trigger);
         world.await_quiescence()?;
         if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
@@ -167,6 +168,7 @@ impl Scenario {
             Some(Answer::Final { outcome, .. }) if outcome.get_signature().is_some() || slack_us < 2 * needed_us => {
                 Ok(())
             }
+            Some(Answer::Final { .. }) if is_blocked => Ok(()),
             answer => Err(format!("a trigger in the healthy period got answer={answer:?}")),
         }
     }

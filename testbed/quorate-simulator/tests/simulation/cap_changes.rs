@@ -76,6 +76,30 @@ fn three_empty_disks_admit_nothing_in_a_period_whose_charges_they_have_lost() {
     assert_eq!(lose_disks_with_the_landings(false, |_| FaultKind::Wipe), 0);
 }
 
+/// A, B and C land while D and E hear of no claim. A then starts beside D and E, and only afterwards do B and C lose their disks.
+/// At no time are three disks lost, and D and E have every charge.
+#[test]
+fn cap_holds_and_fills_after_the_holders_of_a_claim_are_rolled_back_in_turn() {
+    let mut world = start_capped_world(create_settings(), MAXIMUM);
+    let rollback = to_rollback(world.take_snapshot());
+    let loss = drop_messages(&mut world, &ALL, &[D, E]);
+    (1..4).for_each(|number| _ = world.fire_trigger(&create_capped_trigger(&world, number, A)));
+    assert!(world.wait_until(SECOND, |world| world.get_history().ledger.landings.len() == 3));
+    // The peers adopt only what three others report.
+    let outage = world.apply_fault(rollback.with_targets([A]));
+    world.run_for(3 * SECOND);
+    let absence = kill_executors(&mut world, &[B, C]);
+    [loss, outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    await_activation(&mut world, A);
+    let outage = world.apply_fault(rollback.with_targets([B, C]));
+    [absence, outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    ALL.into_iter().for_each(|index| await_activation(&mut world, index));
+    world.run_for(5 * SECOND);
+    overdraw_cap(&mut world, &ALL);
+    assert_eq!(sum_transfers(&world), MAXIMUM);
+    finish_run(&mut world);
+}
+
 fn create_cap_with_period(period_s: u64) -> Option<CapSettings> {
     Some(CapSettings { period_s, ..create_cap(MAXIMUM) })
 }
