@@ -103,6 +103,13 @@ release a reservation that the landing's grant included.
 A report's version now decides, and else the token, label and pin of a final outcome. With a provisional one the reservations stay undecided, and the intent reads the store until the audit has ended.
 Removing only the guess would have made the overcount more frequent. Every fourth seed now has such pairs; the first 800 seeds found nothing further.
 
+## The reason of a late grant
+
+Near a full cap, 3 of 1,067 refusals had the reason `ledger_timeout`, on which a price ladder goes on. The first fix covered only an executor that had itself lacked units, and had no test.
+With syncs of 60 ms, an intent that takes the rest of a cap misses windows of 170 to 185 ms only because its claim comes from the central executor, and got `ledger_timeout` for each.
+An executor that knows of no transmission now names the cap whenever the claim was put in order or has overlapped near it. A first test with bursts passed without either fix; its only
+failures were keys with a common prefix, whose notices of a transmission cannot be told apart.
+
 ## Checks that are strict again
 
 | Check | Fix |

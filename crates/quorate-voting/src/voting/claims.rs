@@ -499,8 +499,9 @@ impl Voting {
     pub(super) fn find_cap_reason(&self) -> Option<RefusalReason> {
         let (claims, tally) = (&self.claims, self.records.reservations.get_tally());
         if tally.iter_reservations().any(|(check, ..)| tally.find_grant(check).is_some()) {
-            // The wait for the units has left no time for a transmission.
-            let is_unsent = claims.is_shortage_reported && !self.submission.knows_transmission();
+            // The wait for the units, or for their order near the cap, has left no time for a transmission.
+            let has_waited = claims.is_shortage_reported || claims.is_scarce || claims.has_overlapped_near_cap;
+            let is_unsent = has_waited && !self.submission.knows_transmission();
             return is_unsent.then_some(RefusalReason::PeriodLimitExceeded);
         }
         let is_short = claims.is_shortage_reported || claims.has_overlapped_near_cap;

@@ -92,7 +92,7 @@ impl ClusterStatus {
             is_serving: best.is_some_and(is_serving),
             quorum_margin: best.filter(|status| status.is_ready).map(|status| status.quorum_margin),
             answered_count: executors.len(),
-            caps: best.map(|status| status.caps.clone()).unwrap_or_default(),
+            caps: best.into_iter().flat_map(list_known_caps).cloned().collect(),
         };
         Self {
             is_serving: summary.is_serving,
@@ -164,7 +164,7 @@ impl ClusterStatus {
     /// With several groups, a cap has a row for each group's share, and one for their sum.
     fn list_cap_rows(&self) -> Vec<String> {
         if self.groups.len() == 1 {
-            return self.group_executors(|status| status.caps.iter().map(format_cap).collect()).collect();
+            return self.group_executors(|status| list_known_caps(status).map(format_cap).collect()).collect();
         }
         let (mut sums, mut rows) = (BTreeMap::<_, CapStatus>::new(), Vec::new());
         for (name, cap) in self.groups.iter().flat_map(|group| group.caps.iter().map(|cap| (group.name, cap))) {
@@ -267,6 +267,11 @@ fn list_members(status: &ExecutorStatus) -> Vec<String> {
     vec![format!("{}\t{}", status.epoch, Vec::from_iter(status.members.iter().map(describe)).join(", "))]
 }
 
+/// A recovering executor has verified no block, and so knows neither the period nor its spending.
+fn list_known_caps(status: &ExecutorStatus) -> impl Iterator<Item = &CapStatus> {
+    status.caps.iter().filter(|_| status.state != "recovering")
+}
+
 fn format_cap(CapStatus { name, maximum, spent, reserved, period_end_s }: &CapStatus) -> String {
     format!("{name}\t{spent}\t{reserved}\t{maximum}\t{period_end_s}")
 }
@@ -325,6 +330,14 @@ impl fmt::Display for ClusterStatus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn recovering_executor_shows_no_caps() {
+        for (state, expected_count) in [("recovering", 0), ("active", 1), ("stopped", 1)] {
+            let status = ExecutorStatus { state: state.into(), caps: vec![CapStatus::default()], ..Default::default() };
+            assert_eq!(list_known_caps(&status).count(), expected_count, "state={state}");
+        }
+    }
 
     #[test]
     fn configuration_that_another_group_lacks_is_a_problem() {

@@ -3,6 +3,7 @@
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
 use quorate_types::{ExecutorIndex, ExecutorSet, OutcomeStatus, RefusalReason};
 
+use crate::cap_claims::{create_capped_trigger, start_capped_world};
 use crate::collisions::start_global_world;
 use crate::fixture::*;
 
@@ -144,4 +145,26 @@ fn refusals_that_wait_for_a_member_displace_no_live_trigger() {
     world.fire_trigger(&create_trigger(A));
     assert!(world.wait_until(100 * MS, |world| count_landings(world) == 1));
     finish_run(&mut world);
+}
+
+/// The claim comes from the central executor. With slow disks, the certificate and the grant of some windows then leave no time
+/// for a transmission, although the intent would land without the cap.
+#[test]
+fn intent_that_a_cap_delays_past_its_last_transmission_is_refused_for_the_cap() {
+    let get_status = |maximum, window_ms| {
+        let mut world = start_capped_world(Settings::from_built_in(1, "global"), maximum);
+        world.apply_fault(FaultKind::SlowDisk { delay_us: 60 * MS }.with_targets(ALL));
+        let call = world.fire_trigger(&Trigger { window_ms, ..create_capped_trigger(&world, 0, D) });
+        await_outcome(&mut world, call).status
+    };
+    let mut refused_count = 0;
+    for window_ms in (160..210).step_by(5) {
+        if let [OutcomeStatus::Submitted { .. }, OutcomeStatus::Refused { reason }] =
+            [1_000, 3].map(|maximum| get_status(maximum, window_ms))
+        {
+            assert_eq!(reason, RefusalReason::PeriodLimitExceeded, "window_ms={window_ms}");
+            refused_count += 1;
+        }
+    }
+    assert!(refused_count > 0, "the cap has cost no window_ms its landing");
 }
