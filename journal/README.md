@@ -23,6 +23,7 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 - [Answering without a quorum](no-quorum.md)
 - [Intents whose window outlasts their bytes](long-windows.md)
 - [An ingress with wrong bytes rejected its triggers](divergent-ingress.md)
+- [What no protocol can promise](impossibilities.md)
 - [Bounded work per intent](bounded-work.md)
 - [Refusals by a quorum, and a final stop](refusals-by-quorum.md)
 - [Wrong answers after the retention, a slewed clock or another ledger](wrong-answers.md)

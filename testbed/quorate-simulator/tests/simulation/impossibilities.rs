@@ -1,4 +1,4 @@
-//! The executions with which `docs/concepts/guarantees.md` shows what no protocol can promise. Each must keep failing.
+//! The executions with which `journal/impossibilities.md` shows what no protocol can promise. Each must keep failing.
 
 use quorate_simulator::{FaultKind, MS, SECOND};
 
