@@ -76,3 +76,24 @@ Three runs at 6716c77 on 32 cores. The host took 3.8 CPUs from the first, whose 
 **`two-executors-fail.toml` is still open.** One run, with 0.75 stolen CPUs, missed 1,842 with a quorum. Eight were at the kill of
 eu-central. The other 1,834 were in the second in which the cold start ended, in all three regions, and equal 46 ms of triggers. They were
 not traced. The simulator misses none there, so the stale pin was not their only cause.
+
+## With epochs: the start copied everything two or three times
+
+The first run on the code with epochs missed 537,078 triggers on a quiet machine, against about 220,000 before. All were excused, because the executor was not
+ready, so the report showed no miss with a quorum. The simulator showed nothing either: its copies are too short to meet a change.
+
+The outage leaves 180,000 unfinished intents. Their bytes expire after 4 s, and their refusals then remove the dead member, just as it restarts. A copy counts only for the in-sync
+set under which it was requested, so the start finished a useless copy and began another. That one was longer, and the backlog meanwhile made a live member slow enough to be removed too.
+
+Each row adds to the one above, except where it says otherwise. The machine had a load near 100.
+
+| Change | One copy, s | Ready after, s |
+| --- | --- | --- |
+| None | 1.9 to 2.4 | 5.0, 6.5 |
+| Importing 8,192 intents per pass of the shards instead of 256, and no removal of the starting member for 4 s | 1.8 to 3.3 | 8.2 |
+| In place of the second: **no change of the set for 4 s while any executor is starting** | 2.1 to 2.3 | 5.2, 5.0 |
+| **A copy ends as soon as the set changes** | 1.3 to 2.0 | 2.6 |
+| Not kept: sources at normal priority; no pacing; both | 1.4 to 2.0 | 2.6; 2.8; 2.9 |
+
+**Wrong guesses.** The restarted process used only 1.2 CPUs, so I blamed the wait for the shards after each frame, and then the sources' low priority and the pacer. None had a clear effect.
+An import now has 1,024 intents, because the set is checked once per import. A source still lists a batch's members one by one, and all four send the same intents.

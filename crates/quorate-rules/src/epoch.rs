@@ -25,6 +25,11 @@ pub struct EpochRecord {
 }
 
 impl EpochRecord {
+    /// Returns whether both epochs have the same members, each since the same epoch.
+    pub fn has_same_members(&self, other: &Self) -> bool {
+        (self.removed, self.join_numbers) == (other.removed, other.join_numbers)
+    }
+
     /// Returns whether `executor` is a member that has every refusal. Its disk completed its last copy in `transferred_epoch`.
     pub fn is_synced(&self, executor: ExecutorIndex, transferred_epoch: Option<EpochNumber>) -> bool {
         !self.removed.contains(executor) && transferred_epoch >= Some(self.join_numbers[executor])

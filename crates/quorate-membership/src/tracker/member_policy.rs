@@ -11,6 +11,8 @@ use super::MembershipTracker;
 const REMOVAL_TIMEOUT_US: u64 = 2_000_000;
 /// The same for a member whose heartbeats show no fault.
 const HEALTHY_REMOVAL_TIMEOUT_US: u64 = 10_000_000;
+/// A change invalidates the copies of a start, which a quorum may be waiting for. So it waits up to this long for all starts to end.
+const START_TIMEOUT_US: u64 = 4_000_000;
 /// In an overload every member looks overdue, and each change restarts the joins and the refusals. So from this many changes on,
 /// each doubles the time that a reachable member gets.
 const FREE_CHANGE_COUNT: u32 = 4;
@@ -31,6 +33,8 @@ struct Observation {
     synced: ExecutorSet,
     /// They are active, and heartbeats pass in both directions.
     reachable: ExecutorSet,
+    /// They send heartbeats, but are not active yet.
+    starting: ExecutorSet,
     suspected: ExecutorSet,
     /// They are reachable and not suspected, and in contact with every executor that this one is.
     healthy: ExecutorSet,
@@ -54,6 +58,8 @@ pub(super) struct MemberPolicy {
     /// The last observed set, and since when it holds.
     members: Option<(ExecutorSet, u64)>,
     change_count: u32,
+    /// Since when the set should change.
+    change_due_since_us: Option<u64>,
 }
 
 fn update_start_time(since_us: &mut Option<u64>, now_us: u64, holds: bool) {
@@ -125,13 +131,26 @@ impl MemberPolicy {
     }
 
     fn choose_members(
+        &mut self,
+        now_us: u64,
+        own: ExecutorSet,
+        observation: &Observation,
+        quorum_size: usize,
+    ) -> ExecutorSet {
+        let members = self.find_due_members(now_us, own, observation, quorum_size);
+        update_start_time(&mut self.change_due_since_us, now_us, members != observation.members);
+        let may_wait = self.change_due_since_us.is_some_and(|since_us| now_us < since_us + START_TIMEOUT_US);
+        if may_wait && !observation.starting.is_empty() { observation.members } else { members }
+    }
+
+    fn find_due_members(
         &self,
         now_us: u64,
         own: ExecutorSet,
         observation: &Observation,
         quorum_size: usize,
     ) -> ExecutorSet {
-        let Observation { members, synced, reachable, suspected, healthy } = *observation;
+        let Observation { members, synced, reachable, suspected, healthy, .. } = *observation;
         let overdue = (members - own).filter(|index| self.is_overdue(now_us, index, suspected.contains(index)));
         if overdue.is_empty() {
             members | healthy.filter(|index| self.has_passed_probation(now_us, index))
@@ -169,6 +188,7 @@ impl MembershipTracker {
             members,
             synced: self.find_synced_members(),
             reachable: own | reached,
+            starting: (self.cluster.peers - self.silent).filter(|peer| !self.peers[peer].is_active()),
             suspected: self.view.suspected,
             healthy: (reached - self.view.suspected).filter(has_all_links),
         };
@@ -190,6 +210,7 @@ mod tests {
             members,
             synced: members,
             reachable,
+            starting: ExecutorSet::EMPTY,
             suspected: ExecutorSet(0b11111) - reachable,
             healthy: reachable,
         }
@@ -225,6 +246,15 @@ mod tests {
     fn awaited_member_is_removed_later_if_its_heartbeats_show_no_fault() {
         for (reachable, expected_s) in [(0b01111, 2), (0b11111, 10)] {
             let change = wait_for_change(&mut MemberPolicy::default(), &mut 0, observe(0b11111, reachable), 0b10000);
+            assert_eq!(change, (0b01111, expected_s));
+        }
+    }
+
+    #[test]
+    fn change_waits_for_a_start_until_its_timeout() {
+        for (reachable, starting, expected_s) in [(0b01111, 0b10000, 6), (0b00111, 0b01000, 6), (0b01111, 0, 2)] {
+            let observation = Observation { starting: ExecutorSet(starting), ..observe(0b11111, reachable) };
+            let change = wait_for_change(&mut MemberPolicy::default(), &mut 0, observation, 0b10000);
             assert_eq!(change, (0b01111, expected_s));
         }
     }

@@ -129,8 +129,7 @@ impl MembershipTracker {
         };
         let epochs = self.cluster.peers.iter().filter_map(|peer| Some(&self.find_transfer(peer)?.0.epoch));
         let current = &self.persistent_state.epochs.current.record;
-        let epochs =
-            epochs.filter(|epoch| (epoch.removed, epoch.join_numbers) == (current.removed, current.join_numbers));
+        let epochs = epochs.filter(|epoch| epoch.has_same_members(current));
         epochs.filter_map(check_epoch).max_by_key(|&(number, _)| number)
     }
 

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::io;
 
+use quorate_rules::EpochRecord;
 use quorate_types::{BlockTime, ExecutorIndex, IntentKey, Outcome, Slot};
 use quorate_wire::{
     CatchUpFrame, CatchUpRequest, Clock, Phase, Selection, Store, StorePosition, TransferReply, TransferRequest,
+    UnfinishedIntent,
 };
 
 use super::{create_frame_error, merge_outcomes};
@@ -16,6 +18,8 @@ use crate::{CatchUpStream, Host};
 const INITIAL_WINDOW_COUNT: usize = 4;
 const MAX_WINDOW_COUNT: usize = 32;
 const CLAIM_POLL_INTERVAL_US: u64 = 5_000;
+/// Each import of unfinished intents waits for a pass of the router and of every shard, so it takes this many.
+const RESTORE_BATCH_SIZE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TransferCounts {
@@ -99,15 +103,19 @@ impl<'a, H: Host> Transfer<'a, H> {
         let (selection, retention_watermark) = (self.selection.clone(), self.host.get_own_retention_watermark());
         let request = TransferRequest { sender, selection, retention_watermark };
         stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
-        let result = self.receive_frames(stream).await;
+        let result = self.receive_frames(stream, &sender.epochs.current.record).await;
         if self.pages.iter().any(|page| matches!(page.state, PageState::Demanded)) {
             self.host.get_recovery_state().claims.lock().release_peer(self.peer);
         }
         result
     }
 
-    async fn receive_frames(&mut self, stream: &mut impl CatchUpStream) -> io::Result<TransferEnd> {
-        let (mut replicas, mut spending) = (Vec::new(), None);
+    async fn receive_frames(
+        &mut self,
+        stream: &mut impl CatchUpStream,
+        epoch: &EpochRecord,
+    ) -> io::Result<TransferEnd> {
+        let (mut replicas, mut unfinished, mut spending) = (Vec::new(), Vec::new(), None);
         loop {
             match stream.receive_frame().await? {
                 CatchUpFrame::Offer { number, keys, end_position } => {
@@ -126,12 +134,17 @@ impl<'a, H: Host> Transfer<'a, H> {
                     self.host.inherit_damage(hashes).await;
                 }
                 CatchUpFrame::Unfinished(intents) => {
-                    let _import_guard = self.lock_start().await?;
-                    self.counts.unfinished_count += intents.len();
-                    self.host.restore_intents(intents).await;
+                    unfinished.extend(intents);
+                    if unfinished.len() >= RESTORE_BATCH_SIZE {
+                        self.check_epoch(epoch).await?;
+                        self.restore_intents(std::mem::take(&mut unfinished)).await?;
+                    }
                 }
                 CatchUpFrame::Spending(state) => spending = Some(state),
                 CatchUpFrame::Reply(reply) if self.pages.is_empty() => {
+                    if !unfinished.is_empty() {
+                        self.restore_intents(unfinished).await?;
+                    }
                     if let Some(_import_guard) = self.lock_start().await? {
                         let state = spending.ok_or_else(create_frame_error)?;
                         self.host.import_spending_state(self.peer, reply.status.phase == Phase::Active, state);
@@ -181,6 +194,21 @@ impl<'a, H: Host> Transfer<'a, H> {
         }
         let guard = self.host.get_recovery_state().lock_imports().await;
         guard.map(Some).ok_or_else(|| io::Error::other("the start is already complete"))
+    }
+
+    /// Returns an error if the in-sync set has changed since `epoch`, because the reply would no longer count.
+    async fn check_epoch(&self, epoch: &EpochRecord) -> io::Result<()> {
+        match self.host.create_request().await.epochs.current.record.has_same_members(epoch) {
+            true => Ok(()),
+            false => Err(io::Error::other("the in-sync set has changed")),
+        }
+    }
+
+    async fn restore_intents(&mut self, intents: Vec<UnfinishedIntent>) -> io::Result<()> {
+        let _import_guard = self.lock_start().await?;
+        self.counts.unfinished_count += intents.len();
+        self.host.restore_intents(intents).await;
+        Ok(())
     }
 
     async fn store_outcomes(&mut self, outcomes: Vec<Outcome>) -> io::Result<()> {
