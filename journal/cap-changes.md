@@ -116,6 +116,7 @@ failures were keys with a common prefix, whose notices of a transmission cannot 
 | --- | --- |
 | A burst fills 8 of 9 | Claims for over a fifth of the rest also go through the central executor under half of the cap, if the window has 300 ms to spare. With less, the delay could cost the landing. |
 | The exact usage at once | The status adds the stored landings beyond the verified block. |
+| Sums and stored charges after a change of the cap | They were unchecked until 7 s after the run's last fault. They are now exact from the first period after every executor has the applied document, and the amounts of a landing's stored charges must always be equal. 700 seeds with changes passed both. |
 | The coverage check's off-by-one | Two executors must know the sum and no unit. They hear only two peers, because three would make them adopt the unit. |
 
 Two waits remain. A provisional landing counts as `reserved`: two tokens can send equal bytes, the ledger does not say which, and an executor cannot know before its peers reply. Units that

@@ -76,16 +76,25 @@ pub(crate) fn check_exports(history: &History, key: IntentKey, intent: &IntentHi
             "executors={lost_request_holders:?} lack the request of executors={certificate_holders:?}"
         ));
     }
-    // No export shows the charge, which each executor computes under its own document.
+    // No export shows the charge, which each executor computes under its own document while those can differ.
+    let pins = intent.calls.iter().map(|call| call.request.pinned_slot);
+    let may_differ =
+        pins.min().is_some_and(|slot| history.ledger.get_time_ms(slot) / 1000 < history.first_exact_period_s);
     let to_exported = |(_, row): &(_, Outcome)| {
         let mut row = row.clone();
-        row.details.charge.take_if(|_| history.first_exact_period_s > 0);
+        row.details.charge.take_if(|_| may_differ);
         row
     };
     if let [first, others @ ..] = intent.exported_rows.as_slice()
         && let Some(second) = others.iter().find(|other| to_exported(other) != to_exported(first))
     {
         return Err(format!("exported rows differ: {first:?} and {second:?}"));
+    }
+    // A document decides only whether a cap applies, and in which period.
+    let charges = intent.exported_rows.iter().filter_map(|(_, row)| row.details.charge.as_ref());
+    let amounts = BTreeSet::from_iter(charges.filter(|charge| !charge.is_empty()).map(|charge| &charge.amounts));
+    if amounts.len() > 1 {
+        return Err(format!("the stored charges have different amounts={amounts:?}"));
     }
     if let Some((_, row)) = intent.exported_rows.first()
         && row.get_block_time() != history.ledger.get_block_time(row.slot)
