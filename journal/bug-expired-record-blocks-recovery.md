@@ -44,3 +44,10 @@ from one restart to the next, and then block a cold start that works today.
 **Open.** An independent tester (a model) showed that cost as `inherited_hashes_block_cold_start`: after a restart, the refilled disk waits while two peers are down. Before the fix it did not recover at all. A file for the hashes would
 end that, and was not tried. The wait's message also advised deleting `location`, which it now does only for a directory that was logged as moved.
 **Expected failure:** `known_issue_refilled_disk_with_unlogged_hashes_does_not_count_in_a_cold_start`.
+
+## A call waited behind other damaged records
+
+**Found by** seed 9300259, which failed `Liveness` with 503 `damaged`. I expected a record that no peer could resolve. But the repair made progress throughout: one of seven executors had about 100 damaged records, the simulator's
+rounds have 8, and a round with an expired record asks six distant peers in turn. A process has rounds of 65,536, so it takes as many lost segments to show the same.
+
+**Fix.** A record for which a call is rejected, or a look-up waits, joins the next round. **Test:** `repair_takes_the_record_that_a_call_needs_first`.

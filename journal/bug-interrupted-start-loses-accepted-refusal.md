@@ -19,4 +19,4 @@ differs only after an interrupted start. With the fix, the seed's faults are unc
 
 **Not chosen.** Restoring the state before the close is appended would also work, but every later change to `Voting::restore` would have to keep that order.
 
-**Test:** `close_of_an_interrupted_start_keeps_the_earlier_refusal_state`.
+**Tests:** `close_of_an_interrupted_start_keeps_the_earlier_refusal_state`, and the scenario `interrupted_start_keeps_the_accepted_value_of_a_refusal` with the mutation `accepted-value-not-replayed`.

@@ -31,8 +31,8 @@ pub async fn read_repaired_outcome(driver: &(impl Clock + Store), key: IntentKey
     }
 }
 
-/// Runs for the life of the executor, also during its start. One round has at most `batch_size` records, and as many
-/// inherited hashes. `connect` opens a stream to a peer.
+/// Runs for the life of the executor, also during its start. One round has at most `batch_size` records, as many
+/// inherited hashes, and the records that calls need. `connect` opens a stream to a peer.
 pub async fn run_repairs<H: Host, S: CatchUpStream>(
     host: &H,
     batch_size: usize,
@@ -56,11 +56,20 @@ pub async fn run_repairs<H: Host, S: CatchUpStream>(
             let inherited = list_inherited_hashes(host, &mut inherited_cursor, batch_size);
             hashes.extend(resolve_stored_damage(host, inherited).await);
         }
-        let unresolved_count = repair_outcomes(host, &connect, hashes).await;
+        let page = BTreeSet::from_iter(hashes.iter().copied());
+        let requested = std::mem::take(&mut *state.requested_hashes.lock());
+        for &hash in requested.difference(&page) {
+            hashes.extend(driver.read_by_hash(hash).await.is_err().then_some(hash));
+        }
+        let unresolved = repair_outcomes(host, &connect, hashes).await;
+        let unresolved_count = unresolved.iter().filter(|hash| page.contains(hash)).count();
         first_index = if is_last_round { 0 } else { first_index + unresolved_count };
         let keys = std::mem::take(&mut *state.blocked_lookups.lock());
         for key in keys {
             let is_quarantined = driver.is_quarantined(key) || state.has_inherited_hash(|| H::Driver::hash_key(key));
+            if is_quarantined {
+                state.request_repair(H::Driver::hash_key(key));
+            }
             host.complete_lookup(key, if is_quarantined { Err(Damaged) } else { driver.read_outcome(key).await });
         }
     }
@@ -112,18 +121,18 @@ async fn resolve_inherited_damage(host: &impl Host, mut hashes: Vec<u64>) {
     }
 }
 
-/// Returns how many of `hashes` remain damaged.
+/// Returns those of `hashes` that remain damaged.
 async fn repair_outcomes<H: Host, S: CatchUpStream>(
     host: &H,
     connect: &impl AsyncFn(ExecutorIndex) -> io::Result<S>,
     mut hashes: Vec<u64>,
-) -> usize {
+) -> Vec<u64> {
     let (driver, cluster, inactive) = (host.get_driver(), host.get_cluster(), host.get_view().inactive);
     let (mut absent_at, mut retention_watermark) = (BTreeMap::<u64, ExecutorSet>::new(), 0);
     let (mut replied, mut witnesses) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
     for peer in cluster.iter_nearest_peers(cluster.peers - inactive).chain(inactive.iter()) {
         if hashes.is_empty() {
-            return 0;
+            return hashes;
         }
         let transfer = Transfer::new(host, peer, Selection::Hashes(hashes.clone()));
         let fetch = async { transfer.run(&mut connect(peer).await?, host.create_request().await).await };
@@ -150,15 +159,14 @@ async fn repair_outcomes<H: Host, S: CatchUpStream>(
         }
         retention_watermark = retention_watermark.max(reply.status.retention_watermark);
     }
-    let unrepaired_count = hashes.len();
     let trusted = if replied == cluster.peers { replied } else { witnesses };
-    hashes
-        .retain(|hash| absent_at.get(hash).is_some_and(|&peers| (peers & trusted).len() >= cluster.get_quorum_size()));
-    let damaged_count = unrepaired_count - hashes.len();
-    if !hashes.is_empty() {
+    let dropped_hashes = Vec::from_iter(hashes.extract_if(.., |hash| {
+        absent_at.get(hash).is_some_and(|&peers| (peers & trusted).len() >= cluster.get_quorum_size())
+    }));
+    if !dropped_hashes.is_empty() {
         host.store_retention_watermark(retention_watermark).await;
-        driver.repair_outcomes(&[], &hashes).await;
-        resolve_inherited_damage(host, hashes).await;
+        driver.repair_outcomes(&[], &dropped_hashes).await;
+        resolve_inherited_damage(host, dropped_hashes).await;
     }
-    damaged_count
+    hashes
 }

@@ -11,12 +11,17 @@ use crate::claims::Claims;
 use crate::logged_requests::LoggedRequests;
 use crate::{BlockProgress, HistoryGap, HistoryTransfer, Replay};
 
+/// Further records wait for their turn.
+const MAX_REQUESTED_HASH_COUNT: usize = 4_096;
+
 pub struct RecoveryState {
     pub blocks: Mutex<BlockProgress>,
     /// The key hashes for which the store's lack of an outcome proves nothing. Only the membership tracker writes it.
     pub inherited_damage: RwLock<InheritedDamage>,
     /// The keys of the deferred look-ups that have met a damaged record.
     pub blocked_lookups: Mutex<Vec<IntentKey>>,
+    /// The hashes of the damaged records that a call or a look-up has needed since the repair's last round.
+    pub(crate) requested_hashes: Mutex<BTreeSet<u64>>,
     /// True until the activation. A task holds the read lock while it changes the store without the shards.
     pub(crate) is_import_allowed: async_lock::RwLock<bool>,
     /// It is empty after the activation.
@@ -47,6 +52,7 @@ impl RecoveryState {
             blocks: Mutex::new(BlockProgress::new(replay.persistent_state.coverage)),
             inherited_damage: RwLock::new(replay.persistent_state.inherited_damage.clone()),
             blocked_lookups: Mutex::default(),
+            requested_hashes: Mutex::default(),
             is_import_allowed: async_lock::RwLock::new(true),
             logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished)),
             logged_outcomes: Mutex::new(replay.outcomes.clone()),
@@ -93,6 +99,14 @@ impl RecoveryState {
 
     pub(crate) fn get_first_witnessed_pin(&self) -> Slot {
         self.first_witnessed_pin.lock().unwrap_or(Slot::MAX)
+    }
+
+    /// Moves the quarantined record with `hash` into the repair's next round.
+    pub fn request_repair(&self, hash: u64) {
+        let mut hashes = self.requested_hashes.lock();
+        if hashes.len() < MAX_REQUESTED_HASH_COUNT {
+            hashes.insert(hash);
+        }
     }
 
     pub fn has_inherited_hash(&self, compute_hash: impl FnOnce() -> u64) -> bool {

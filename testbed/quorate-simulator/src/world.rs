@@ -444,6 +444,22 @@ impl World {
         self.access_disk(target, |disk| disk.store.damage_record(key));
     }
 
+    /// Quarantines every damaged record on the disk of `target`.
+    pub fn scrub_store(&mut self, target: ExecutorIndex) {
+        self.access_disk(target, |disk| _ = disk.store.verify_records(0..disk.store.outcomes.len()));
+    }
+
+    /// Makes the record of `key` on the disk of `target` intact again, as a concurrent copy from a peer does.
+    pub fn restore_outcome(&mut self, target: ExecutorIndex, key: IntentKey) {
+        self.access_disk(target, |disk| disk.store.repair_outcomes(disk.store.find_outcome(key).as_slice(), &[]));
+    }
+
+    /// Cuts the power of `target` during a write, so that its log keeps exactly `record_count` records. None beyond those is synced.
+    pub fn interrupt_log_write(&mut self, target: ExecutorIndex, record_count: u64) -> FaultId {
+        self.access_disk(target, |disk| disk.log.sync_through(record_count));
+        self.apply_fault(FaultKind::PowerLoss.with_targets([target]))
+    }
+
     /// Damages the log of `target`, which is down, except its newest `intact_count` records.
     pub fn damage_log_start(&mut self, target: ExecutorIndex, intact_count: usize) {
         self.machines[target].disk.log.damage_start(intact_count);

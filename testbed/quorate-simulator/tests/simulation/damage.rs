@@ -1,6 +1,6 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
-use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome, Priority, RequestFlags};
 use quorate_wire::Phase;
 
@@ -437,4 +437,42 @@ fn voter_that_inherits_a_damaged_landing_keeps_its_details() {
     world.undo_fault(outage);
     assert!(world.wait_until(TIMEOUT_US, World::is_ready));
     assert!(world.wait_until(TIMEOUT_US, |world| find_detailed_stores(world) - to_set(&[A, B]) == to_set(&[C, D, E])));
+}
+
+/// The record is intact while B, C and D reply to the repair, and damaged again while the repair waits for E.
+#[test]
+fn repair_does_not_drop_a_record_that_is_damaged_twice() {
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 5], |_, _| 200)));
+    let call = world.fire_trigger(&Trigger { window_ms: 2_000, ..create_trigger(A) });
+    let expected = await_outcome(&mut world, call).status;
+    world.run_for(6 * SECOND);
+    world.apply_fault(FaultKind::Pause.with_targets([E]));
+    world.damage_outcome(A, get_key());
+    world.fire_trigger(&Trigger { is_query: true, ..create_trigger(A) });
+    world.run_for(150 * MS);
+    assert_eq!(world.count_damaged_outcomes(), 1);
+    world.restore_outcome(A, get_key());
+    world.run_for(3 * SECOND);
+    world.damage_outcome(A, get_key());
+    world.run_for(3 * SECOND);
+    assert_eq!(world.list_outcomes(A).len() + world.count_damaged_outcomes(), 1, "the repair has dropped the record");
+    let call = world.fire_trigger(&Trigger { is_query: true, ..create_trigger(A) });
+    assert_eq!(await_outcome(&mut world, call).status, expected);
+    finish_run(&mut world);
+}
+
+/// A round of the simulator's repair has 8 records, so the last of these would wait for over 5 s.
+#[test]
+fn repair_takes_the_record_that_a_call_needs_first() {
+    let mut world = start_world(create_settings());
+    let outcomes = land_intents(&mut world, 400);
+    world.run_for(3 * SECOND);
+    let last_key = world.list_outcomes(A).last().unwrap().key;
+    outcomes.iter().for_each(|outcome| world.damage_outcome(A, outcome.key));
+    world.scrub_store(A);
+    let intent_number = outcomes.iter().position(|outcome| outcome.key == last_key).unwrap() as u64;
+    world.fire_trigger(&Trigger { intent_number, is_query: true, ..create_trigger(A) });
+    assert!(world.wait_until(SECOND, |world| world.list_outcomes(A).iter().any(|outcome| outcome.key == last_key)));
+    assert!(world.count_damaged_outcomes() > 200);
+    finish_run(&mut world);
 }

@@ -131,6 +131,38 @@ fn refusal_that_only_its_prover_has_stored_keeps_its_value_after_that_disk_is_lo
     finish_run(&mut world);
 }
 
+/// A, B and C are the members. Only C keeps the accepted value, and its start ends after each of its first log records in turn.
+#[test]
+fn interrupted_start_keeps_the_accepted_value_of_a_refusal() {
+    for kept_count in 1..=2 {
+        let mut world = start_world(Settings { sync_us: 5 * MS..=5 * MS, ..create_settings() });
+        let outage = kill_executors(&mut world, &[D, E]);
+        refuse_intent(&mut world, A, 1);
+        let snapshot_index = world.take_snapshot();
+        let call = world.fire_trigger(&Trigger { settles: true, ..create_trigger(A) });
+        while get_intent(&world).acceptances.len() < 3 {
+            world.run_for(100);
+        }
+        let loss = drop_messages(&mut world, &[A], &ALL);
+        let refusal = await_outcome(&mut world, call);
+        assert_eq!(get_intent(&world).refusal_holders, to_set(&[A]));
+        let rollback = world.apply_fault(to_rollback(snapshot_index).with_targets([A, B]));
+        let power_loss = world.apply_fault(FaultKind::PowerLoss.with_targets([C]));
+        world.run_for(SECOND);
+        let record_count = world.count_log_records(C) + kept_count;
+        world.undo_fault(power_loss);
+        while world.count_log_records(C) < record_count {
+            world.run_for(100);
+        }
+        let interruption = world.interrupt_log_write(C, record_count);
+        [loss, outage, rollback, interruption].into_iter().for_each(|fault| world.undo_fault(fault));
+        await_activation(&mut world, C);
+        let call = world.fire_trigger(&create_healthy_trigger(C));
+        assert_eq!(await_outcome(&mut world, call), refusal, "kept_count={kept_count}");
+        finish_run(&mut world);
+    }
+}
+
 #[test]
 fn refusals_that_wait_for_a_member_displace_no_live_trigger() {
     const MAX_LIVE_COUNT: u64 = 30;
