@@ -51,3 +51,12 @@ end that, and was not tried. The wait's message also advised deleting `location`
 rounds have 8, and a round with an expired record asks six distant peers in turn. A process has rounds of 65,536, so it takes as many lost segments to show the same.
 
 **Fix.** A record for which a call is rejected, or a look-up waits, joins the next round. **Test:** `repair_takes_the_record_that_a_call_needs_first`.
+
+## A landing without an intact record blocked every export
+
+**Found by** an independent tester (a model). Of three executors one was down during a landing, one voter lost its disk, and the other that record. The first trusted the damaged source for the blocks that it had verified, skipped them,
+and inherited the hash. No peer had a replica, so the hash held its checkpoint for good, although the ledger had the landing. That is beyond the fault model, but the docs promised a 503 for that id only.
+
+**Fix.** If an inherited hash is left 2 s after the start, a background task reads the skipped blocks, from the disk's own verified one on. The peers then repair their records from that replica.
+**Rejected:** not skipping the blocks would delay every start beside a damaged source, and each later one if the hash is a refusal's.
+**Limit:** a refusal has no block, and an empty disk has no bound for the search. **Test:** `landing_without_an_intact_record_is_restored_from_its_block`.

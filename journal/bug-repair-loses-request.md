@@ -43,7 +43,7 @@ The wipes that reached a disk came after the loss.
 Those with an unknown voter U, and a quorum Q without a witness. Each member of Q has lost its record, or has started since the pin. If Q includes no unknown voter, exchange a member for U. Take a second run in which Q certifies the same
 bytes while the others are cut off, the restarted members of Q are rolled back to before their votes, and the others' records are damaged as in the first. At most two disks are lost, so it is within the fault model, and every
 disk and every surviving message is equal in both runs. An alarm in the first is a false one in the second. An executor that is silent counts as restarted, so the alarm after 30 s follows the same rule.
-Such a theft is still visible: every export of its period exits with 3 and names the key.
+Such a theft is still visible: the executors log a warning, and every export of its period exits with 3 and names the key.
 
 ## Checks
 

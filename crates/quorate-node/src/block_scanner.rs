@@ -54,6 +54,21 @@ impl<D: Driver> Node<D> {
         self.store_landings(block, entries).await;
     }
 
+    /// Stores those landings among `entries` whose hashes this executor has inherited, and no others.
+    pub async fn resolve_inherited_landings(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) {
+        let fee_payers = self.get_fee_payers();
+        let is_inherited =
+            |entry: &BlockEntry| fee_payers.watched.contains(&entry.fee_payer) && self.has_inherited_damage(entry.key);
+        for entry in entries.filter(is_inherited) {
+            self.store_inherited_landing(block, entry.to_landing()).await;
+        }
+    }
+
+    async fn store_inherited_landing(&self, block: BlockTime, landing: Landing) {
+        // The repair of a quarantined key does not fail.
+        _ = merge_outcomes(self, self.cluster.get_own_index(), vec![landing.to_outcome(block)]).await;
+    }
+
     /// Returns whether any landing had no outcome yet, and the digest of all.
     async fn store_landings(
         &self,
@@ -83,8 +98,7 @@ impl<D: Driver> Node<D> {
                 match read_repaired_outcome(&self.driver, landing.key).await {
                     // A shard would wait for a repair, although the block shows what the damaged record was.
                     None if self.has_inherited_damage(landing.key) => {
-                        // The repair of a quarantined key does not fail.
-                        _ = merge_outcomes(self, self.cluster.get_own_index(), vec![landing.to_outcome(block)]).await;
+                        self.store_inherited_landing(block, *landing).await
                     }
                     None => unknown.push(landing.key.to_prefix(), *landing),
                     Some(outcome) if outcome.get_signature() == Some(&landing.signature) => {}

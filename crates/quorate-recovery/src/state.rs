@@ -38,6 +38,8 @@ pub struct RecoveryState {
     first_witnessed_pin: Mutex<Option<Slot>>,
     /// The watermark of the own disk and of the start's sources, from the activation on. The activation raises it further.
     pub start_watermark: Mutex<Option<Slot>>,
+    /// The last slot that the disk had verified before this start, or else that of its previous start. An empty disk has zero.
+    pub resumed_slot: Slot,
     pub history: Mutex<HistoryTransfer>,
     pub gap: HistoryGap,
     pub(crate) claims: Mutex<Claims>,
@@ -61,6 +63,10 @@ impl RecoveryState {
             undecided_landing_count: AtomicUsize::default(),
             first_witnessed_pin: Mutex::default(),
             start_watermark: Mutex::default(),
+            resumed_slot: match replay.persistent_state.coverage.verified.slot {
+                0 => replay.persistent_state.chosen_incarnation.slot,
+                slot => slot,
+            },
             history: Mutex::new(HistoryTransfer::new(min_history_count)),
             gap: HistoryGap::new(min_gap_count),
             claims: Mutex::default(),

@@ -154,13 +154,22 @@ impl Tasks {
         foreign.map(|entry| entry.signature).collect()
     }
 
+    /// Returns every block from `first_slot` on, slowly enough to delay no other call of the ledger.
+    pub(super) fn subscribe_past_blocks(
+        &self,
+        first_slot: Slot,
+    ) -> Result<impl Iterator<Item = Result<Block, LedgerError>> + use<>, LedgerError> {
+        let ledger = &self.node.get_driver().ledger;
+        Ok(match ledger.get_solana() {
+            Some(solana) => solana.subscribe_skipped_blocks(first_slot)?.messages,
+            None => ledger.get_connection().subscribe_blocks(first_slot)?.messages,
+        })
+    }
+
     pub(super) fn run_block_audit(&self) -> ! {
         let (ledger, alarms) = (&self.node.get_driver().ledger, &self.node.get_driver().alarms);
         let subscribe_blocks = |first_slot| -> Result<BlockSignatures<'_>, LedgerError> {
-            let blocks = match ledger.get_solana() {
-                Some(solana) => solana.subscribe_skipped_blocks(first_slot)?.messages,
-                None => ledger.get_connection().subscribe_blocks(first_slot)?.messages,
-            };
+            let blocks = self.subscribe_past_blocks(first_slot)?;
             Ok(Box::new(blocks.map(|block| {
                 block.map(|block| (block.slot, self.list_foreign_signatures(&ledger.select_owned(block))))
             })))

@@ -104,6 +104,10 @@ impl Tasks {
                 keys.iter().for_each(|&key| alarms.raise_for_intent(AlarmCause::NoVotes, key));
                 alarms.try_sync()
             },
+            |outcome| {
+                let (intent_key, slot) = (outcome.key, outcome.slot);
+                tracing::warn!(%intent_key, slot, "a landing has lost its request, and is a theft unless a bot has sent it");
+            },
         ))
     }
 

@@ -3,6 +3,7 @@
 mod annotations;
 mod block_audit;
 mod catch_up;
+mod landing_search;
 mod solana;
 
 use std::collections::BTreeSet;
@@ -98,6 +99,10 @@ impl Tasks {
         });
         tasks.spawn("annotations", Placement::Any, |tasks| {
             tasks.copy_annotations();
+            Ok(())
+        });
+        tasks.spawn("landing-search", Placement::Any, |tasks| {
+            tasks.search_inherited_landings();
             Ok(())
         });
         tasks.spawn("block-audit", Placement::Any, |tasks| tasks.run_block_audit());

@@ -46,18 +46,19 @@ struct Auditor<'a, H, C> {
 }
 
 /// Runs for the life of the executor. `connect` opens a stream to a peer, and `raise_alarm` durably reports the keys of
-/// landings for which no executor has voted.
+/// landings for which no executor has voted. `report_lost_request` gets each landing that has lost its request.
 pub async fn run_audits<S: CatchUpStream>(
     host: &impl Host,
     connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
     raise_alarm: impl Fn(&[IntentKey]),
+    report_lost_request: impl Fn(&Outcome),
 ) -> ! {
     let mut auditor = Auditor { host, connect, queue: BTreeMap::new(), next_sequence: 0 };
     loop {
         host.get_driver().sleep(ROUND_INTERVAL_US).await;
         if host.is_ready() {
             auditor.queue_new_landings().await;
-            auditor.run_round(&raise_alarm).await;
+            auditor.run_round(&raise_alarm, &report_lost_request).await;
             host.get_recovery_state().undecided_landing_count.store(auditor.queue.len(), Ordering::Relaxed);
         }
     }
@@ -105,7 +106,7 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
         landings
     }
 
-    async fn run_round(&mut self, raise_alarm: &impl Fn(&[IntentKey])) {
+    async fn run_round(&mut self, raise_alarm: &impl Fn(&[IntentKey]), report_lost_request: &impl Fn(&Outcome)) {
         let (host, mut landings) = (self.host, self.take_due_landings().await);
         let (cluster, mut replies) = (host.get_cluster(), Vec::new());
         let active_peers = cluster.peers - host.get_view().inactive;
@@ -153,6 +154,7 @@ impl<H: Host, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> Audi
         if !foreign_keys.is_empty() {
             raise_alarm(&foreign_keys);
         }
+        changed.iter().filter(|outcome| outcome.has_lost_request()).for_each(report_lost_request);
         let decided_keys =
             BTreeSet::from_iter(changed.iter().filter(|outcome| !outcome.is_provisional).map(|outcome| outcome.key));
         if merge_outcomes(host, cluster.get_own_index(), changed).await.is_ok() {

@@ -84,6 +84,54 @@ async fn three_flipped_bits_are_repaired_at_a_cold_start_and_while_running() {
     assert_eq!(cluster.submit(0, &create_intent("new", 0)).await["status"], "submitted");
 }
 
+/// Of the three voters, two lose their disks and one that record. The other two executors were down, and skip its block.
+#[tokio::test]
+async fn landing_without_an_intact_record_is_restored_from_its_block() {
+    let cluster = TestCluster::start().await;
+    let apply_fault = |kind, indexes: Range<usize>| {
+        let targets = cluster.description.executors[indexes].iter().map(|executor| executor.name.clone()).collect();
+        cluster.cluster.apply_fault(&Fault { kind, targets }).unwrap()
+    };
+    let get_checkpoint_slot = async |executor| cluster.get(executor, "/v1/status").await.1["checkpoint_slot"].as_u64();
+    for executor in 3..EXECUTOR_COUNT {
+        wait_until(async || get_checkpoint_slot(executor).await > Some(0)).await;
+    }
+    let outage = apply_fault(FaultKind::Kill, 3..EXECUTOR_COUNT);
+    let intent = Intent { window_ms: 20_000, ..create_intent(&to_intent_id(0), 0) };
+    let answer = cluster.submit(0, &intent).await;
+    assert_eq!(answer["status"], "submitted");
+    wait_until(async || get_checkpoint_slot(2).await > answer["slot"].as_u64()).await;
+    // Each truncation rewrites this file, and the third discards the outcome.
+    let log_directory = cluster.description.executors[2].data_dir.join("log");
+    for _ in 0..5 {
+        let control = fs::read(log_directory.join("control")).unwrap();
+        wait_until(async || fs::read(log_directory.join("control")).unwrap() != control).await;
+    }
+    let faults = [outage, apply_fault(FaultKind::Kill, 2..3), apply_fault(FaultKind::Wipe, 0..2)];
+    damage_outcome(&cluster, 2, 0);
+    // The repair would find the request among the discarded records.
+    let key = IntentKey::from_intent_id(&to_intent_id(0));
+    for path in fs::read_dir(&log_directory).unwrap().map(|entry| entry.unwrap().path()) {
+        let bytes = fs::read(&path).unwrap();
+        let offsets = bytes.windows(key.0.len()).enumerate().filter(|(_, window)| *window == key.0);
+        offsets.for_each(|(offset, _)| flip_bit(&path, offset));
+    }
+    faults.into_iter().for_each(|fault| cluster.cluster.undo_fault(fault).unwrap());
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    for executor in 0..EXECUTOR_COUNT {
+        let get_rows =
+            async || cluster.get(executor, "/v1/outcomes?cursor=earliest&wait_ms=0").await.1["outcomes"].clone();
+        wait_until(async || get_rows().await[0]["is_provisional"] == false).await;
+        assert_eq!(get_rows().await[0]["signature"], answer["signature"], "executor={executor}");
+        assert_eq!(cluster.get(executor, "/v1/status").await.1["alarm_count"], 0, "executor={executor}");
+    }
+    let (exit_code, text) = cluster.run_command(&["outcomes"]);
+    assert!(exit_code == 3 && text.contains("1 landings have lost their requests"), "{text}");
+    assert!(text.contains(r#""has_lost_request":true"#), "{text}");
+    let has_warning = |path| fs::read_to_string(path).unwrap().contains("a landing has lost its request");
+    wait_until(async || cluster.description.executors.iter().any(|executor| has_warning(&executor.log))).await;
+}
+
 #[tokio::test]
 async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_logs() {
     let cluster = TestCluster::start().await;

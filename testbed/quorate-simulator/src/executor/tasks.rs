@@ -61,7 +61,7 @@ impl Process {
                 let raise_alarm = |keys: &[IntentKey]| {
                     keys.iter().for_each(|&key| node.get_driver().push_output(Output::ForeignLanding(key)));
                 };
-                run_audits(&*node, async |peer| connect_to_peer(&node, peer).await, raise_alarm).await
+                run_audits(&*node, async |peer| connect_to_peer(&node, peer).await, raise_alarm, |_| {}).await
             });
         }
         for peer in self.node.get_cluster().peers.iter() {

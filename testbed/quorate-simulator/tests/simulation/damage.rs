@@ -448,7 +448,7 @@ fn repair_does_not_drop_a_record_that_is_damaged_twice() {
     world.run_for(6 * SECOND);
     world.apply_fault(FaultKind::Pause.with_targets([E]));
     world.damage_outcome(A, get_key());
-    world.fire_trigger(&Trigger { is_query: true, ..create_trigger(A) });
+    world.scrub_store(A);
     world.run_for(150 * MS);
     assert_eq!(world.count_damaged_outcomes(), 1);
     world.restore_outcome(A, get_key());
