@@ -28,6 +28,10 @@ struct Executor {
     reserved: u8,
     /// The claims whose reservations a sender can still count, whatever the disk has lost.
     counted: u8,
+    /// With `has_spent_claims`: the open claims that this process has reserved, and not restored or copied.
+    own_claims: u8,
+    /// The claims whose spending a peer can still count, whatever the disk has lost.
+    reported_spent: u8,
     /// The intents whose landings this disk has.
     landings: u8,
     /// For each unit, the intents for which it was spent here or at a peer from which it was adopted.
@@ -65,6 +69,7 @@ enum Action {
     Expire { intent: usize },
     RecordLanding { executor: usize, intent: usize },
     Release { executor: usize, claim: usize },
+    SpendGrantedClaim { executor: usize, claim: usize },
     SpendHiddenIntent { executor: usize, intent: usize },
     ReportAbsence { executor: usize },
     DropUnit { executor: usize, unit: usize },
@@ -84,6 +89,8 @@ struct ReportModel {
     /// Whether the retention can hide the outcome of an expired intent.
     has_retention: bool,
     has_observer: bool,
+    /// Whether executors report the granted claims of intent 0 that they spend.
+    has_spent_claims: bool,
     /// Whether restarts and reports come only after intent 0 has landed and expired.
     has_late_faults: bool,
     max_disk_fault_count: u8,
@@ -173,12 +180,13 @@ impl ReportModel {
         let (executor, intent) = (state.executors[index], claim / 2);
         let used_units = executor.get_spent_units() | state.get_units(executor.reserved & !CLAIMS_BY_INTENT[intent]);
         let has_ended = (state.expired | executor.landings) >> intent & 1 == 1;
-        let is_repeated = executor.counted >> claim & 1 == 1;
+        let is_repeated = if self.has_spent_claims { executor.own_claims } else { executor.counted } >> claim & 1 == 1;
         if !executor.can_reserve() || has_ended || used_units & state.units[claim] != 0 || is_repeated {
             return false;
         }
         state.executors[index].reserved |= 1 << claim;
         state.executors[index].counted |= 1 << claim;
+        state.executors[index].own_claims |= u8::from(self.has_spent_claims) << claim;
         if state.executors.iter().filter(|other| other.counted >> claim & 1 == 1).count() >= QUORUM_SIZE {
             state.granted |= 1 << claim;
         }
@@ -226,7 +234,19 @@ impl ReportModel {
             visit(Action::SpendHiddenIntent { executor: index, intent }, next);
         }
         let can_supersede = !self.has_two_versions || self.has_mutation("other_version_supersedes");
-        let releasable = list_claims(state.expired & !landed) | state.granted >> 1 & u8::from(can_supersede);
+        let mut releasable = list_claims(state.expired & !landed) | state.granted >> 1 & u8::from(can_supersede);
+        for claim in (0..2).filter(|_| self.has_spent_claims && !self.has_two_versions) {
+            if (executor.own_claims & state.granted & state.landed_claims) >> claim & 1 == 1 {
+                let mut next = *state;
+                next.spend_claims(index, 1 << claim);
+                next.executors[index].reported_spent |= 1 << claim;
+                visit(Action::SpendGrantedClaim { executor: index, claim }, next);
+            }
+            let report_count = state.executors.iter().filter(|other| other.reported_spent >> claim & 1 == 1).count();
+            if report_count >= QUORUM_SIZE - usize::from(self.has_mutation("minority_spends_claim")) {
+                releasable |= CLAIMS_BY_INTENT[0] & !(1 << claim);
+            }
+        }
         for claim in iter_bits(executor.reserved & releasable) {
             let mut next = *state;
             next.executors[index].reserved &= !(1 << claim);
@@ -335,7 +355,7 @@ impl ReportModel {
             let mut next = *state;
             next.disk_fault_count += u8::from(forgotten_claims != 0);
             next.restart_count += u8::from(forgotten_claims == 0);
-            next.executors[index] = Executor { is_recovering: true, held_for: 0, ..disk };
+            next.executors[index] = Executor { is_recovering: true, held_for: 0, own_claims: 0, ..disk };
             next.start_round(index);
             next.discard_pages(executor.label, |_| true);
             if next.disk_fault_count <= self.max_disk_fault_count && next.restart_count <= self.max_restart_count {
@@ -369,6 +389,10 @@ impl ReportModel {
             let landings = state.unite(sources, |source| source.landings);
             next.record_landings(index, if has_two_peers { state.get_landed_intents() } else { landings });
             next.executors[index].counted &= state.unite(sources, |source| source.reserved);
+            // Any later report of a source names the new incarnation.
+            if !self.has_mutation("spent_claim_outlives_its_incarnation") {
+                next.executors[index].reported_spent &= state.unite(sources, |source| source.reported_spent);
+            }
             (next.executors[index].is_recovering, next.executors[index].is_unchecked) = (false, has_two_peers);
             next.executors[index].label = if has_two_peers { label.unwrap_or(0) } else { executor.label };
             next.start_round(index);
@@ -399,6 +423,10 @@ impl Model for ReportModel {
     }
 
     fn visit_successors(&self, state: &State, visit: &mut dyn FnMut(Action, State)) {
+        let visit: Visit = &mut |action, mut next: State| {
+            next.executors.iter_mut().for_each(|executor| executor.own_claims &= executor.reserved);
+            visit(action, next);
+        };
         for (index, executor) in state.executors.iter().enumerate() {
             if !executor.can_reserve() {
                 self.visit_recoveries(state, index, visit);
@@ -432,7 +460,9 @@ impl Model for ReportModel {
     fn canonicalize_state(&self, mut state: State) -> State {
         let open_claims = state.unite(31, |executor| executor.reserved);
         iter_bits(list_claims(state.expired) & !open_claims).for_each(|claim| state.units[claim] = 0);
-        if state.expired & 1 == 1 && open_claims & 1 == 0 {
+        let granted_claims = if self.has_spent_claims { CLAIMS_BY_INTENT[0] } else { 1 };
+        if state.expired & 1 == 1 && open_claims & granted_claims == 0 {
+            state.executors.iter_mut().for_each(|executor| executor.reported_spent = 0);
             state.granted &= !3;
         }
         for executor in &mut state.executors {
@@ -470,6 +500,7 @@ fn main() {
         has_two_versions: read_argument("two_versions", false),
         has_retention: read_argument("retention", false),
         has_observer: read_argument("observer", true),
+        has_spent_claims: read_argument("spent_claims", false),
         has_late_faults: read_argument("late_faults", false),
         max_disk_fault_count: read_argument("disk_faults", 0),
         max_restart_count: read_argument("restarts", 0),

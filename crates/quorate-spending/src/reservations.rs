@@ -1,7 +1,8 @@
 //! One intent's reservations, from the claim to the spent set.
 //!
 //! A reservation is released if the intent is refused, if another version is certified or lands, if a higher claim of its version has a
-//! grant, if it has expired without a landing, or if no executor can have counted it. Otherwise its units are spent.
+//! grant, if a quorum has spent another claim of its version, if it has expired without a landing, or if no executor can have counted it.
+//! Otherwise its units are spent.
 
 use quorate_rules::{ClaimNumber, GrantTally, Quorums};
 use quorate_types::{ExecutorIndex, ExecutorSet, Outcome};
@@ -32,6 +33,8 @@ pub struct Reservations {
     entries: SmallVec<[Entry; 1]>,
     total_count: u32,
     tally: GrantTally<VoteCheck>,
+    /// The executors that have spent each claim. Only a landing with rival claims has it.
+    spent_tally: Option<Box<GrantTally<VoteCheck>>>,
     /// The intent has landed, and `entries` are undecided.
     is_deferred: bool,
 }
@@ -87,7 +90,7 @@ impl Reservations {
         let to_entry = |(entry, reservation): (&Entry, _)| Entry { reservation, number, stage: entry.stage };
         let entries: SmallVec<_> = self.entries.iter().zip(reservation).map(to_entry).collect();
         assert_eq!(entries.len(), self.entries.len(), "the members of a batch differ in their reservations");
-        Self { entries, tally, ..*self }
+        Self { entries, tally, spent_tally: None, ..*self }
     }
 
     /// Blocks the units of a reservation from the log or from a source.
@@ -125,6 +128,7 @@ impl Reservations {
 
     pub fn discard_authors(&mut self, authors: ExecutorSet) {
         self.tally.discard_authors(authors);
+        self.spent_tally.iter_mut().for_each(|tally| tally.discard_authors(authors));
     }
 
     /// Releases the reservations of the versions that cannot be the certified one.
@@ -136,6 +140,46 @@ impl Reservations {
         let tally = std::mem::take(&mut self.tally);
         self.remove_entries(settlements, false, |entry| tally.is_superseded(entry.reservation.check, entry.number));
         self.tally = tally;
+    }
+
+    /// Spends this process's reservation of a landing's highest known grant, if a higher claim is reserved without one.
+    /// Returns that granted claim, which the caller reports to the peers. The landing must be synced.
+    ///
+    /// The higher claim may have a grant that only others know, so its holders need a quorum's reports to release it.
+    pub fn spend_granted_claim(&mut self, settlements: &mut Settlements) -> Option<(VoteCheck, ClaimNumber)> {
+        let is_contested_grant = |&(check, number): &(VoteCheck, ClaimNumber)| {
+            self.tally.find_grant(check) == Some(number)
+                && self.tally.iter_reservations().any(|row| row.0 == check && row.1 > number)
+        };
+        let synced = self.entries.iter().filter(|entry| entry.stage == Stage::Synced);
+        let granted = synced.map(|entry| (entry.reservation.check, entry.number)).find(is_contested_grant)?;
+        self.remove_entries(settlements, true, |entry| (entry.reservation.check, entry.number) == granted);
+        Some(granted)
+    }
+
+    /// Counts the report of [`Self::spend_granted_claim`] by the current incarnation of `author`. A claim that a quorum has
+    /// spent covers the landing for good, so the version's other claims are then released.
+    pub fn count_spent_claim(
+        &mut self,
+        settlements: &mut Settlements,
+        quorums: &Quorums,
+        author: ExecutorIndex,
+        (check, number): (VoteCheck, ClaimNumber),
+    ) {
+        let tally = self.spent_tally.get_or_insert_default();
+        tally.count_reservation(quorums, author, check, number);
+        if let Some(spent_number) = tally.find_grant(check) {
+            let is_other = |entry: &Entry| entry.reservation.check == check && entry.number != spent_number;
+            self.remove_entries(settlements, false, is_other);
+        }
+    }
+
+    /// Returns whether one of the reservations has no known grant, and a lower claim of its version is reserved.
+    pub fn has_ungranted_higher_claim(&self) -> bool {
+        self.entries.iter().any(|&Entry { reservation: Reservation { check, .. }, number, .. }| {
+            self.tally.find_grant(check) != Some(number)
+                && self.tally.iter_reservations().any(|row| row.0 == check && row.1 < number)
+        })
     }
 
     /// Releases the reservations that this process has never reported as synced, and that no grant can therefore include. The

@@ -358,3 +358,36 @@ fn batch_that_exceeds_the_share_of_its_issuer_gets_no_claims() {
         |amount| executor.meter.lock_accounts().issue_batch_claims(&[&create_charge(amount); 2], EXPIRY_SLOT);
     assert_eq!([11, 10, 1].map(|amount| issue_claims(amount).is_some()), [false, true, false]);
 }
+
+/// Executor 0 has reserved the claims of attempts 0 and 1 for a landing, and knows a grant only of the first.
+#[test]
+fn higher_claim_is_released_once_a_quorum_of_current_incarnations_has_spent_the_granted_one() {
+    let (executor, quorums) = (Executor::start(0, 10, 0..5), Quorums::new(5));
+    let (mut reservations, mut settlements) = (Reservations::default(), Settlements::default());
+    let check = decode_value(&mut &[0; 8][..]).unwrap();
+    let [granted, _] = [0, 1].map(|attempt| {
+        let range = ClaimedRange { cap: BUDGET.to_cap_id(), start: 2 * u64::from(attempt), length: 2 };
+        let claim = Claim::new(attempt, 0..86_400, [range][..].into());
+        let number = claim.number;
+        let reservation = Reservation { check, signature_head: (&SIGNATURE).into(), expiry_slot: EXPIRY_SLOT, claim };
+        assert!(reservations.try_reserve(&mut executor.meter.lock_accounts(), reservation, number));
+        (check, number)
+    });
+    reservations.count_synced(&quorums, 0, 2);
+    reservations.apply_outcome(&mut settlements, &create_landing(15, None), true);
+    assert_eq!(reservations.spend_granted_claim(&mut settlements), None);
+    (1..3).for_each(|peer| reservations.count_peer(&quorums, peer, check, granted.1));
+    assert_eq!(reservations.spend_granted_claim(&mut settlements), Some(granted));
+
+    (0..2).for_each(|author| reservations.count_spent_claim(&mut settlements, &quorums, author, granted));
+    reservations.discard_authors(ExecutorSet::from_index(1));
+    reservations.count_spent_claim(&mut settlements, &quorums, 2, granted);
+    settlements.apply_changes(&executor.meter);
+    assert!(reservations.has_ungranted_higher_claim());
+    assert_eq!(executor.count_blocked_units(), Some(4));
+
+    reservations.count_spent_claim(&mut settlements, &quorums, 3, granted);
+    settlements.apply_changes(&executor.meter);
+    assert!(reservations.is_empty());
+    assert_eq!(executor.count_blocked_units(), Some(2));
+}

@@ -320,7 +320,10 @@ impl Batch {
             | Message::Query { .. }
             | Message::Reservations { .. }
             | Message::Batch(_) => unreachable!("it has an abbreviation: message={message:?}"),
-            Message::NoRecord { .. } | Message::Close { .. } | Message::Proposal { .. } => {
+            Message::NoRecord { .. }
+            | Message::Close { .. }
+            | Message::Proposal { .. }
+            | Message::SpentClaim { .. } => {
                 panic!("a batch has sent a message that only one intent can have: message={message:?}")
             }
         }

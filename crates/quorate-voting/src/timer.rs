@@ -10,7 +10,8 @@ pub(super) enum Timer {
     NextRound,
     /// A vote of the preferred set is overdue.
     PreferredVote,
-    /// This executor's turn to issue a claim has come, a grant is overdue, or a landing's reservations look up its request.
+    /// This executor's turn to issue a claim has come, a grant is overdue, or a landing's reservations look up its request
+    /// or await the peers' spent claims.
     Claim,
     /// An executor that waits for the whole preferred set reads the failure detector again.
     Suspicion,

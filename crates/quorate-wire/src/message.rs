@@ -124,6 +124,8 @@ pub enum Message {
     Reservations { key: IntentKey, author: Option<(ExecutorIndex, Incarnation)>, claims: Vec<(VoteCheck, ClaimNumber)> },
     /// One of the messages above for each of several intents.
     Batch(BatchMessage),
+    /// The sender had reserved the granted claim `number` of the version `check`, and has durably spent its units.
+    SpentClaim { key: IntentKey, check: VoteCheck, number: ClaimNumber },
 }
 
 impl Message {
@@ -145,6 +147,7 @@ impl Message {
             | Self::NoClaim { terms, .. } => terms.key.to_prefix(),
             Self::AcknowledgementRequest { key }
             | Self::Reservations { key, .. }
+            | Self::SpentClaim { key, .. }
             | Self::Query { key, .. }
             | Self::NoRecord { key, .. } => key.to_prefix(),
             Self::CompactVote { prefix, .. }

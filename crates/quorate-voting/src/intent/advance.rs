@@ -23,6 +23,7 @@ impl<W> Intent<W> {
             is_retained = !context.poll_linger() || !finished.is_synced(context);
             if let Some(undecided) = &mut self.undecided {
                 is_retained |= !undecided.poll_attribution(context, &finished.outcome);
+                is_retained = is_retained || !undecided.poll_spent_claims(context);
             }
             if let Some(answer) = self.advance_finished(context) {
                 self.answer_members(context, answer, answers);

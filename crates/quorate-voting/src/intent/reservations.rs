@@ -38,6 +38,18 @@ impl<W> Intent<W> {
         }
     }
 
+    /// Counts a [`quorate_wire::Message::SpentClaim`] of the current incarnation of `author`.
+    pub fn count_spent_claim(&mut self, context: &mut Context, author: ExecutorIndex, claim: (VoteCheck, ClaimNumber)) {
+        if let Some(reservations) = self.find_reservations() {
+            reservations.count_spent_claim(
+                &mut context.shared.settlements,
+                &context.shared.cluster.quorums,
+                author,
+                claim,
+            );
+        }
+    }
+
     /// Blocks the units of reservations from the log or from a source, until the outcome settles them.
     pub fn restore_reservations(&mut self, context: &mut Context, list: &[Reservation]) {
         let restore = |reservations: &mut Reservations| {

@@ -187,6 +187,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     });
                 }
             }
+            Message::SpentClaim { key, check, number } => {
+                self.update_by_key(key, |intent, context| intent.count_spent_claim(context, sender, (check, number)));
+            }
             // An outcome that the store has dropped would appear in its stream a second time.
             // The watermark may come from a peer, and this store then still has the outcome and acknowledges it.
             Message::Outcome { outcome, is_synced, is_ingress } if self.may_have_dropped(&outcome, is_ingress) => {

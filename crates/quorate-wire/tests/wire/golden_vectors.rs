@@ -192,6 +192,7 @@ pub fn list_frames() -> Vec<Frame> {
             members: vec![(key, create_version(1))],
         }),
         Message::Batch(BatchMessage::Reservations { author, claim: number, members: vec![(key, check)] }),
+        Message::SpentClaim { key, check, number },
     ];
     let mut heartbeat = Heartbeat {
         phase: Phase::Active,

@@ -273,3 +273,26 @@ fn redundant_bots_use_the_units_of_one_claim_per_intent() {
         crate::cap_faults::await_exact_usage(&mut world);
     }
 }
+
+/// Each id reaches two ingresses at once. Their claims overlap near the cap, and some that lose are higher than the granted one.
+#[test]
+fn redundant_bots_near_a_cap_leave_no_unit_blocked() {
+    for seed in [5, 8, 9, 13, 16, 65] {
+        let sync_us = 300..=[2, 20][seed as usize % 2] * MS;
+        let mut world = start_capped_world(Settings { sync_us, ..Settings::from_built_in(seed, "global") }, 150);
+        let window_ms = if seed % 8 < 4 { 300 } else { 3_000 };
+        for index in 0..100 {
+            let first = (index + seed as usize) % 5;
+            let second = (first + 1 + index / 5 % 4) % 5;
+            for (ingress, pin) in [(first, Pin::Default(-1)), (second, Pin::First { is_unchanged: true })] {
+                let trigger = create_capped_trigger(&world, 2 * index as u64, ingress);
+                world.fire_trigger(&Trigger { pin, window_ms, ..trigger });
+            }
+            world.run_for(if index % 3 == 0 { 400 * MS } else { 0 });
+        }
+        finish_run(&mut world);
+        world.run_for(10 * SECOND);
+        assert!(sum_transfers(&world) > 125, "seed={seed} sum={}", sum_transfers(&world));
+        crate::cap_faults::assert_exact_usage(&world);
+    }
+}

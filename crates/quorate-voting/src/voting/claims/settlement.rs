@@ -6,7 +6,7 @@
 use quorate_rules::RefusedRequest;
 use quorate_spending::Reservations;
 use quorate_types::Outcome;
-use quorate_wire::{Claim, Lookup, VoteCheck};
+use quorate_wire::{Claim, Lookup, Message, VoteCheck};
 
 use crate::context::Context;
 use crate::timer::Timer;
@@ -15,13 +15,16 @@ use crate::voting::{Candidate, Voting};
 /// The reservations wait this long for the audit to name the landed request, and are then all spent.
 const ATTRIBUTION_TIMEOUT_US: u64 = 10_000_000;
 const ATTRIBUTION_POLL_INTERVAL_US: u64 = 100_000;
+/// A claim without a grant waits this long for a quorum to spend a lower one, and is then spent too.
+const SPENT_CLAIM_TIMEOUT_US: u64 = 2_000_000;
 
-/// The reservations with a landing's signature that the grant of a higher claim, or the final outcome, may still release.
+/// The reservations with a landing's signature that a rival claim or the final outcome may still release.
 pub struct UndecidedReservations {
     pub reservations: Reservations,
     /// The requests of their versions, until the landed one is known.
     requests: Vec<(VoteCheck, RefusedRequest)>,
     end_us: u64,
+    spent_claim_end_us: Option<u64>,
 }
 
 impl UndecidedReservations {
@@ -43,6 +46,20 @@ impl UndecidedReservations {
             }
         }
         self.requests.is_empty() || context.now_us >= self.end_us
+    }
+
+    /// Spends and reports the granted claim. Returns whether no higher claim awaits the same reports of the peers. It
+    /// follows the attribution, the landing's sync and the wait for late messages.
+    pub fn poll_spent_claims(&mut self, context: &mut Context) -> bool {
+        let (cluster, settlements) = (&context.shared.cluster, &mut context.shared.settlements);
+        if let Some(claim @ (check, number)) = self.reservations.spend_granted_claim(settlements) {
+            self.reservations.count_spent_claim(settlements, &cluster.quorums, cluster.get_own_index(), claim);
+            context.broadcast_message(Message::SpentClaim { key: context.header.key, check, number });
+        }
+        !self.reservations.has_ungranted_higher_claim() || {
+            let end_us = *self.spent_claim_end_us.get_or_insert(context.now_us + SPENT_CLAIM_TIMEOUT_US);
+            context.poll_time(Timer::Claim, end_us)
+        }
     }
 }
 
@@ -125,12 +142,18 @@ impl Voting {
         } else if !outcome.is_provisional {
             release_other_requests(context, reservations, &std::mem::take(&mut requests), outcome);
         }
-        let has_rival_claims = !requests.is_empty() || self.claims.has_higher_claim(&self.records);
+        // A distant ingress's claim can arrive after the landing. Near a cap its units are claimed again before a comparison.
+        let awaits_late_claims = self.claims.is_near_cap && context.header.batch.is_none();
+        let has_rival_claims = !requests.is_empty()
+            || awaits_late_claims
+            || self.claims.has_higher_claim(&self.records)
+            || self.records.reservations.has_ungranted_higher_claim();
         let reservations = &mut self.records.reservations;
         reservations.apply_outcome(&mut context.shared.settlements, outcome, has_rival_claims);
         (!reservations.is_empty()).then(|| {
             let end_us = context.now_us + ATTRIBUTION_TIMEOUT_US;
-            Box::new(UndecidedReservations { reservations: std::mem::take(reservations), requests, end_us })
+            let reservations = std::mem::take(reservations);
+            Box::new(UndecidedReservations { reservations, requests, end_us, spent_claim_end_us: None })
         })
     }
 }
