@@ -103,8 +103,25 @@ The right mix depends on where the triggers are, so the ingress chooses, from th
 | The nearest quorum | 3.5 and 7.0% | 41, 40 |
 | Equal shares | 8.5 and 9.6% | 39, 40 |
 
-Equal shares overloaded the smaller executors. A build therefore counts as 16 ms plus its executor's backlog. **That form was not timed on processes,** so no gain over the nearest quorum is measured.
-In a unit test, 4 ms more backlog in Frankfurt moves the shares to at least 76 and at most 64%. The batch messages for records and a submitter's turn of 8 ms under a backlog, against 1.22 to 1.29 copies per intent, were not timed alone either.
+Equal shares overloaded the smaller executors. A build therefore counts as 16 ms plus its executor's backlog.
+In a unit test, 4 ms more backlog in Frankfurt moves the shares to at least 76 and at most 64%. The batch messages for records and a submitter's turn of 8 ms under a backlog, against 1.22 to 1.29 copies per intent, were not timed alone.
+
+The weighted form then ran against the nearest quorum, alternately, in one binary with a switch, on [two machines](batching-intervals.md#the-passes-against-their-absence). The load is `capacity.toml` with caps for 5 s.
+
+| Machine | Figure | Divided | The nearest quorum |
+| --- | --- | --- | --- |
+| Second, **three workers in every executor** | 160,000/s: missed, % | **16.5, 15.9, 21.6, 20.3, 25.1, 26.3** | 31.7, 25.3, 26.8, 23.8, 27.4, 26.6 |
+| Second, with the testbed's CPU plan | 200,000/s: missed, % | 17.5, 18.3, 9.4 | 24.6, 14.5, 0 |
+| | 120,000/s: the busiest executor's us | 26.9, 27.0, 26.9 | 28.7, 27.5, 29.4 |
+| | Tokyo's p99, ms | 97, 100, 98 | 100, 95, 97 |
+| First (withheld vCPUs) | 160,000/s: missed, % | 31.5 (6.9), 22.2 (4.4), 2.0 (0.7) | 26.3 (4.0), 27.0 (6.0), 4.9 (0.5) |
+| | 120,000/s: Tokyo's p99, ms | 106 (2.2), 124 (0.1), 99 (1.1) | 102 (0.2), ∞ (9.8), 98 (0.1) |
+| | `bursts.toml`: New York's p99, ms | 60 (2.8), 70 (4.2), 60.5 (0) | 103 (5.4), 55 (0.5), 57 (2.0) |
+| | `peak.toml`: the same | 45.0 (0), 186 (8.6), 46.3 (0) | 54 (6.0), 44.9 (0), 48.7 (1.6) |
+
+**It stays.** With equal executors, as a deployment has, it landed more in all six pairs, 8% at the median. The testbed's plan hides that, because it gives New York more workers.
+
+Tokyo's p99 at 120,000/s was 118 ms or more in 8 of the 15 runs of all variants with the division, and in none of the five quiet runs without it. By reading, Tokyo names Frankfurt's executors as its builders while both of New York's count as delayed. That is not traced.
 
 ## Not done
 

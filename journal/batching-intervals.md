@@ -36,7 +36,8 @@ One run of 5 s each on that machine, in thousands landed per second:
 The intervals follow the rate of new intents, and not the backlog. A longer wait for a sync counts as a backlog at the peers, so intervals that followed the backlog could sustain themselves at
 the peak rate, whose latency must not change. The rate also shows a cascade after 10 ms, and a recurring backlog only after 100.
 
-The shipped form adds intervals for a shard's passes (0.5 ms), the network's (0.4 ms) and the receipts (1 ms), and lets a worker take 0.5 ms of builds at once.
+The shipped form adds an interval for the receipts (1 ms). Commit ca2fe2b2 also had intervals for a shard's passes (0.5 ms) and the network's (0.4 ms), and let a worker take 0.5 ms of builds at once.
+[Those three were removed](#the-passes-against-their-absence).
 
 ## The sweep that the host spoiled
 
@@ -44,7 +45,7 @@ The shipped form adds intervals for a shard's passes (0.5 ms), the network's (0.
 
 | Variant | Landed |
 | --- | --- |
-| The shipped intervals | 102 (3.8), 97 (5.1), and 76 (7.2) under `perf` |
+| All intervals of ca2fe2b2 | 102 (3.8), 97 (5.1), and 76 (7.2) under `perf` |
 | No intervals | 100 (4.6), 95 (6.4) |
 | Only those of packets, syncs and receipts | 107 (1.4) |
 | Passes of 1.5 and 1 ms, and 1.2 ms of builds | 128 (0.8), 67 (4.7) |
@@ -67,7 +68,26 @@ On a Zen 5 with AVX-512 and a load average of 300, where the executors got about
 | 0, 36, 35 | 13, 67, 63 | 10, 65, 57 |
 
 The bots were 90 to 430 ms late, and each round ran in that order, so this is weak evidence too. It agrees that the gain comes from the packets and the syncs. The intervals of the passes and the longer builds
-have no measured gain; they stay only because the one quiet run with longer ones was the best. A quiet comparison should decide, together with their cost in the latency of `bursts.toml`.
+had no measured gain.
+
+## The passes against their absence
+
+One binary with a switch ran alternately, three rounds each, with the intervals of the passes and the longer builds and without both. `capacity.toml` had caps and ran for 5 s. The first machine is a 32-vCPU
+AMD EPYC without AVX-512; the vCPUs that its host withheld are in parentheses. The second is a busy Zen 5, on which the cluster had pinned threads, a high priority, a tmpfs and no batch signer.
+
+| Machine | Figure | With | Without |
+| --- | --- | --- | --- |
+| First | 120,000/s: New York's p50, ms | 57.1 (2.2), 54.7 (0.1), 55.6 (1.1) | 58.7 (4.7), 51.5 (0), 53.5 (1.3) |
+| | The five executors' us | 153, 147, 146 | 156, 147, 156 |
+| | 160,000/s: missed, % | 31.5 (6.9), 22.2 (4.4), 2.0 (0.7) | 22.5 (4.9), 17.6 (3.3), 24.1 (4.7) |
+| | `bursts.toml`: New York's p99, ms | 60 (2.8), 70 (4.2), 60.5 (0) | 107 (8.5), 51.8 (0), 58 (2.6) |
+| | `peak.toml`, which is below their rate: the same | 45.0 (0), 186 (8.6), 46.3 (0) | 75 (6.7), 48.2 (1.7), 45.9 (0.1) |
+| Second | 120,000/s: New York's p50, ms | 53.9, 53.8, 54.2 | 51.5, 50.9, 52.0 |
+| | The five executors' us | 118, 119, 116 | 119, 121, 128 |
+| | 200,000/s: missed, % | 17.5, 18.3, 9.4 | 21.5, 11.5, 16.1 |
+
+They add 2 to 3 ms to the median of a high rate, save 0 to 10% of the CPU time below saturation, and change the capacity by less than the runs differ. **They were removed.** Removing only the
+intervals of the passes took more CPU time than removing both (124 to 133 us on the second machine).
 
 ## The network's lock
 

@@ -21,8 +21,6 @@ struct Build {
 pub struct BuildBatch<W> {
     builds: Vec<Build>,
     max_count: usize,
-    /// The batch takes this many requests if that is more than `max_count`.
-    pub batching_count: usize,
     /// Empty between two calls.
     inputs: Vec<ShardInput<W>>,
 }
@@ -30,7 +28,7 @@ pub struct BuildBatch<W> {
 impl<W> BuildBatch<W> {
     /// `max_count` is at most [`MAX_BUILD_BATCH_COUNT`]. Only the members of one batch of intents can exceed it.
     pub fn new(max_count: usize) -> Self {
-        Self { builds: Vec::new(), max_count, batching_count: 0, inputs: Vec::new() }
+        Self { builds: Vec::new(), max_count, inputs: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -38,13 +36,12 @@ impl<W> BuildBatch<W> {
     }
 
     pub(super) fn count_free_lanes(&self) -> usize {
-        self.max_count.max(self.batching_count).saturating_sub(self.builds.len())
+        self.max_count.saturating_sub(self.builds.len())
     }
 
     /// Returns the lanes that the signer's last call would leave empty, if it has lanes and the batch may still grow.
     pub(super) fn count_wasted_lanes(&self) -> usize {
-        let may_grow =
-            self.max_count == MAX_BUILD_BATCH_COUNT && self.builds.len() < MAX_FILLED_COUNT + self.batching_count;
+        let may_grow = self.max_count == MAX_BUILD_BATCH_COUNT && self.builds.len() < MAX_FILLED_COUNT;
         if may_grow { self.builds.len().next_multiple_of(self.max_count) - self.builds.len() } else { 0 }
     }
 

@@ -40,41 +40,6 @@ fn one_worker_runs_every_shard_under_a_light_load() {
     assert_eq!(claims, [Some(0), Some(2), Some(1), None], "the shard with builds is first, and none is claimed twice");
 }
 
-/// Returns a schedule in which worker 0 has run the network and shard 0 at 1,000 us, and has found a high rate.
-fn create_batching_schedule(build_count: usize) -> Schedule {
-    let mut schedule = create_idle_schedule();
-    schedule.mark_shard_ready(1_000, 0);
-    assert_eq!(schedule.poll_wake_up(1_000), Some(0));
-    assert!(schedule.claim_network(1_000, 0));
-    schedule.intervals = BatchingIntervals { shard_pass_us: 500, network_pass_us: 400, ..Default::default() };
-    schedule.release_network(1_000, NETWORK_TIMEOUT_US);
-    assert_eq!(schedule.claim_shard(1_000, 0, &[]), Some(0));
-    schedule.release_shard(1_000, 0, NO_TIMEOUT, build_count);
-    schedule
-}
-
-#[test]
-fn high_rate_delays_input_by_the_intervals_but_no_waiting_build() {
-    for (build_count, expected_us) in [(0, 1_500), (3, 1_000)] {
-        let mut schedule = create_batching_schedule(build_count);
-        schedule.mark_shard_ready(1_000, 0);
-        schedule.mark_network_ready(1_000);
-        assert_eq!((1_000..2_000).find(|&now_us| schedule.claim_shard(now_us, 0, &[]).is_some()), Some(expected_us));
-        assert_eq!((1_000..2_000).find(|&now_us| schedule.claim_network(now_us, 0)), Some(1_400));
-    }
-}
-
-#[test]
-fn last_worker_reads_the_socket_after_the_interval_and_polls_it_again_once_the_rate_falls() {
-    let mut schedule = create_batching_schedule(0);
-    assert_eq!(schedule.park_worker(1_100, 0), Parking::Sleep { timeout_us: 300 });
-    schedule.unpark_worker(1_400, 0);
-    assert!(schedule.claim_network(1_400, 0));
-    schedule.intervals = BatchingIntervals::default();
-    schedule.release_network(1_400, NETWORK_TIMEOUT_US);
-    assert_eq!(schedule.park_worker(1_400, 0), Parking::Poll { timeout_us: NETWORK_TIMEOUT_US - 1_400 });
-}
-
 #[test]
 fn workers_wake_in_proportion_to_the_waiting_builds_and_share_them() {
     for (build_count, expected_indexes) in [(7, [None, None]), (8, [Some(1), None]), (16, [Some(1), Some(2)])] {
@@ -138,7 +103,7 @@ fn run_workers(
     let run_worker = |worker_index| {
         while !is_done.load(Ordering::SeqCst) {
             if scheduler.claim_network(worker_index) {
-                scheduler.release_network(NO_TIMEOUT, BatchingIntervals::default());
+                scheduler.release_network(NO_TIMEOUT);
             }
             match scheduler.claim_shard(worker_index, &[]) {
                 Some(index) => {

@@ -8,6 +8,7 @@ mod solana;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::executor::block_on;
@@ -155,7 +156,7 @@ impl Tasks {
             landings.iter().for_each(|&(key, block)| batches.push(key.to_prefix(), ShardInput::Receipt { key, block }));
             self.node.send_to_shards(&mut batches);
             if !landings.is_empty() {
-                let interval_us = self.node.get_driver().queues.scheduler.get_intervals().receipt_read_us;
+                let interval_us = self.node.get_driver().queues.receipt_interval_us.load(Ordering::Relaxed);
                 std::thread::sleep(Duration::from_micros(interval_us));
             }
         })
