@@ -217,6 +217,7 @@ impl World {
                 Event::Record(bytes) => self.environment.deliver_record(bytes),
                 Event::Client(event) => self.clients.handle_event(&mut self.environment, event),
                 Event::SlotEnd => {
+                    self.record_downtimes();
                     self.update_first_exact_period();
                     self.check_blocked_units();
                     for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {

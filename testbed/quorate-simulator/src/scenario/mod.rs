@@ -10,7 +10,7 @@ mod replacements;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use quorate_types::{Answer, ExecutorSet};
+use quorate_types::{Answer, ExecutorSet, OutcomeStatus, RefusalReason};
 
 use crate::checkers::{CLOCK_ERROR_US, Guarantee, Violation, check_history};
 use crate::{CapSettings, Fault, History, MS, SECOND, Settings, Trigger, World};
@@ -168,7 +168,14 @@ impl Scenario {
             Some(Answer::Final { outcome, .. }) if outcome.get_signature().is_some() || slack_us < 2 * needed_us => {
                 Ok(())
             }
-            Some(Answer::Final { .. }) if is_blocked => Ok(()),
+            // Every executor has rejected the request, and the client has resent it past its window.
+            Some(Answer::Final { outcome, .. })
+                if is_blocked
+                    && outcome.status == (OutcomeStatus::Refused { reason: RefusalReason::WindowPassed })
+                    && world.get_history().intents[&call.key].votes.is_empty() =>
+            {
+                Ok(())
+            }
             answer => Err(format!("a trigger in the healthy period got answer={answer:?}")),
         }
     }
