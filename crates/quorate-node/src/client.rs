@@ -143,7 +143,7 @@ impl<D: Driver> Node<D> {
         } else if !self.is_ready() {
             Err(Rejection::Recovering)
         } else if self.driver.is_quarantined(key) {
-            self.recovery.request_repair(D::hash_key(key));
+            self.recovery.request_repair(key);
             Err(Rejection::Damaged)
         } else if load.get_live_count() > self.get_max_live_count_per_shard() {
             Err(Rejection::Overloaded)

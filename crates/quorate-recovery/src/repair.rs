@@ -41,6 +41,7 @@ pub async fn run_repairs<H: Host, S: CatchUpStream>(
     let (driver, state) = (host.get_driver(), host.get_recovery_state());
     let (mut first_index, mut inherited_cursor) = (0, None);
     let mut logged_outcomes = list_damaged_logged_outcomes(host).await;
+    let is_quarantined = |key| driver.is_quarantined(key) || state.has_inherited_hash(|| H::Driver::hash_key(key));
     loop {
         driver.sleep(REPAIR_INTERVAL_US).await;
         let logged = Vec::from_iter(logged_outcomes.extract_if(.., |outcome| driver.is_quarantined(outcome.key)));
@@ -57,20 +58,20 @@ pub async fn run_repairs<H: Host, S: CatchUpStream>(
             hashes.extend(resolve_stored_damage(host, inherited).await);
         }
         let page = BTreeSet::from_iter(hashes.iter().copied());
-        let requested = std::mem::take(&mut *state.requested_hashes.lock());
-        for &hash in requested.difference(&page) {
-            hashes.extend(driver.read_by_hash(hash).await.is_err().then_some(hash));
-        }
+        let requested =
+            std::mem::take(&mut *state.requested_keys.lock()).into_iter().filter(|&key| is_quarantined(key));
+        hashes.extend(requested.map(H::Driver::hash_key).filter(|hash| !page.contains(hash)));
         let unresolved = repair_outcomes(host, &connect, hashes).await;
         let unresolved_count = unresolved.iter().filter(|hash| page.contains(hash)).count();
         first_index = if is_last_round { 0 } else { first_index + unresolved_count };
         let keys = std::mem::take(&mut *state.blocked_lookups.lock());
         for key in keys {
-            let is_quarantined = driver.is_quarantined(key) || state.has_inherited_hash(|| H::Driver::hash_key(key));
-            if is_quarantined {
-                state.request_repair(H::Driver::hash_key(key));
+            if is_quarantined(key) {
+                state.request_repair(key);
+                host.complete_lookup(key, Err(Damaged));
+            } else {
+                host.complete_lookup(key, driver.read_outcome(key).await);
             }
-            host.complete_lookup(key, if is_quarantined { Err(Damaged) } else { driver.read_outcome(key).await });
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::logged_requests::LoggedRequests;
 use crate::{BlockProgress, HistoryGap, HistoryTransfer, Replay};
 
 /// Further records wait for their turn.
-const MAX_REQUESTED_HASH_COUNT: usize = 4_096;
+const MAX_REQUESTED_KEY_COUNT: usize = 4_096;
 
 pub struct RecoveryState {
     pub blocks: Mutex<BlockProgress>,
@@ -20,8 +20,8 @@ pub struct RecoveryState {
     pub inherited_damage: RwLock<InheritedDamage>,
     /// The keys of the deferred look-ups that have met a damaged record.
     pub blocked_lookups: Mutex<Vec<IntentKey>>,
-    /// The hashes of the damaged records that a call or a look-up has needed since the repair's last round.
-    pub(crate) requested_hashes: Mutex<BTreeSet<u64>>,
+    /// The keys of the damaged records that a call or a look-up has needed since the repair's last round.
+    pub(crate) requested_keys: Mutex<BTreeSet<IntentKey>>,
     /// True until the activation. A task holds the read lock while it changes the store without the shards.
     pub(crate) is_import_allowed: async_lock::RwLock<bool>,
     /// It is empty after the activation.
@@ -54,7 +54,7 @@ impl RecoveryState {
             blocks: Mutex::new(BlockProgress::new(replay.persistent_state.coverage)),
             inherited_damage: RwLock::new(replay.persistent_state.inherited_damage.clone()),
             blocked_lookups: Mutex::default(),
-            requested_hashes: Mutex::default(),
+            requested_keys: Mutex::default(),
             is_import_allowed: async_lock::RwLock::new(true),
             logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished)),
             logged_outcomes: Mutex::new(replay.outcomes.clone()),
@@ -107,11 +107,11 @@ impl RecoveryState {
         self.first_witnessed_pin.lock().unwrap_or(Slot::MAX)
     }
 
-    /// Moves the quarantined record with `hash` into the repair's next round.
-    pub fn request_repair(&self, hash: u64) {
-        let mut hashes = self.requested_hashes.lock();
-        if hashes.len() < MAX_REQUESTED_HASH_COUNT {
-            hashes.insert(hash);
+    /// Moves the quarantined record of `key` into the repair's next round.
+    pub fn request_repair(&self, key: IntentKey) {
+        let mut keys = self.requested_keys.lock();
+        if keys.len() < MAX_REQUESTED_KEY_COUNT {
+            keys.insert(key);
         }
     }
 
