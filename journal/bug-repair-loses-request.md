@@ -50,3 +50,16 @@ Such a theft is still visible: the executors log a warning, and every export of 
 `repaired_votes.rs` has the scenarios, with a real theft among them, and `verdict.rs` the table of verdicts. The mutations are `repair-not-marked`, `repair-ignores-own-log` and `repair-hides-theft`.
 Random seeds now also damage a final outcome whose only other copy is provisional, which the simulator had excluded. `ExactExports` passes over a row with `has_lost_request`, whose export does not exit with 0, and fails if
 an executor still has that landing's certificate. No test covers the second round of rule 4.
+
+## Voters that lose their disks in turn
+
+Seed 2027373340 showed the same kind without a damaged record. Two requests had equal bytes. The voters of the certified one were wiped one after another, before its block was final. Each start copied the request, but a
+start copies no votes, so the only vote left was for the rival, and every executor took the rival's pin. With two tokens it would have been the wrong token. The attribution had assumed that a quorum without any known vote needs three lost
+disks at a time.
+
+**Fix.** A provisional outcome has `has_rival` once an executor has seen two requests with its bytes, in its log or in a replica. With that flag, the token stays null if any quorum has neither a witness nor a known vote in the last round.
+Dropping the assumption without the flag would lose the token whenever the voters are replaced in turn, also where no other request exists.
+
+**Cost.** The token is now also null if equal requests have collided, one executor has voted in a later round, and three others have restarted before the landing was stored. Their disks look like ones that were rolled back between the rounds.
+
+**Test:** `landing_whose_voters_lose_their_disks_in_turn_does_not_get_the_token_of_a_rival`, with the mutation `lost-quorum-ignored`.

@@ -36,6 +36,7 @@ fn every_field_of_an_outcome_round_trips() {
     let refusal = Outcome::from_refusal(outcome.key, RefusalReason::Stopped, BlockTime { slot: 1 << 40, time_ms: 7 });
     let mut repaired = Outcome { is_provisional: true, ..outcome.clone() };
     repaired.details.unknown_voters = quorate_types::ExecutorSet(0b101);
+    repaired.details.has_rival = true;
     for outcome in [outcome, refusal, repaired] {
         assert_eq!(decode_record(&encode_record(&outcome, 9), 9), Some(outcome));
     }

@@ -55,6 +55,8 @@ pub struct OutcomeDetails {
     /// The executors whose records of this provisional landing a repair has replaced, so that they show no evidence of a vote.
     /// A final landing has them only if it [has lost its request](Outcome::has_lost_request).
     pub unknown_voters: ExecutorSet,
+    /// Another request has the bytes of this provisional landing too.
+    pub has_rival: bool,
 }
 
 /// The last vote of one executor on an intent. Those of several show which request can have had a certificate.
@@ -143,6 +145,11 @@ impl Outcome {
         if self.status != other.status {
             return false;
         }
+        let are_both_known = !self.details.metadata.is_empty() && !other.details.metadata.is_empty();
+        let has_rival = self.is_provisional
+            && other.is_provisional
+            && (self.details.has_rival || other.details.has_rival || are_both_known && !self.has_same_request(other));
+        let has_new_rival = std::mem::replace(&mut self.details.has_rival, has_rival) != has_rival;
         let is_replaced = self.is_provisional && other.get_request_rank() > self.get_request_rank();
         if is_replaced && !(other.is_provisional && self.has_same_request(other)) {
             self.clear_request();
@@ -169,7 +176,11 @@ impl Outcome {
             (false, _) => old_unknown_voters,
         };
         self.is_provisional &= other.is_provisional;
-        (is_replaced || has_new_action || has_new_request || details.unknown_voters != old_unknown_voters)
+        (is_replaced
+            || has_new_action
+            || has_new_request
+            || has_new_rival
+            || details.unknown_voters != old_unknown_voters)
             | fill_field(&mut self.voters, &other.voters)
             | fill_field(&mut details.fee_payer, &other_details.fee_payer)
             | fill_field(&mut details.execution.error, &other_details.execution.error)

@@ -49,6 +49,7 @@ impl RequestSummary {
         (own.pinned_slot, own.action_hash) = (Some(request.pinned_slot), Some(request.action_hash));
         (own.details.token, own.details.metadata) = (request.token, request.metadata.clone());
         (own.details.charge, own.details.vote) = (Some(request.charge.clone()), request.vote);
+        own.details.has_rival = requests.iter().any(|other| other.is_rival_of(request));
         // A copy of a peer's vote must not hide this executor's vote in the same round.
         outcome.details.vote.take_if(|copied| request.vote.is_some_and(|vote| vote.round == copied.round));
         outcome.merge(&own);

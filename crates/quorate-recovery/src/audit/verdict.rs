@@ -77,6 +77,7 @@ impl VerdictRules<'_> {
         replicas.iter().for_each(|replica| _ = outcome.merge(replica));
         let is_final_elsewhere = !std::mem::replace(&mut outcome.is_provisional, false);
         let unknown_voters = std::mem::take(&mut outcome.details.unknown_voters);
+        let has_rival = std::mem::take(&mut outcome.details.has_rival);
         let find_witnesses = |pin| find_witnesses(pin) - unknown_voters;
         let may_have_lost_certificate = |witnesses: ExecutorSet| {
             !unknown_voters.is_empty() && self.quorums.iter().any(|quorum| (quorum & witnesses).is_empty())
@@ -114,7 +115,7 @@ impl VerdictRules<'_> {
         let is_complete = replicas.len() + dropped_count > self.peer_count;
         let lowest_pin = replicas.iter().filter_map(|replica| replica.pinned_slot).min();
         let witnesses = lowest_pin.map_or(ExecutorSet::EMPTY, find_witnesses);
-        let (request, pinned_slot) = match attribute_landing(self.quorums, &replicas, witnesses) {
+        let (request, pinned_slot) = match attribute_landing(self.quorums, &replicas, witnesses, has_rival) {
             // An executor has seen the certificate, but has not built the request.
             _ if !outcome.voters.is_empty() && (is_complete || outcome.details.charge.is_some()) => {
                 (outcome.details.clone(), outcome.pinned_slot)
@@ -124,7 +125,7 @@ impl VerdictRules<'_> {
                 (replica.details.clone(), replica.pinned_slot)
             }
             _ if !is_complete => {
-                outcome.details.unknown_voters = unknown_voters;
+                (outcome.details.unknown_voters, outcome.details.has_rival) = (unknown_voters, has_rival);
                 return Verdict::Provisional(Outcome { is_provisional: true, ..outcome });
             }
             Attribution::Unrivaled(replica) if dropped_count == 0 && !may_have_lost_certificate(witnesses) => {
@@ -268,7 +269,10 @@ mod tests {
             ("xyyyb", "y"),
             ("xxxss", "x"),
             ("xxxyc", "c"),
-            ("xxYbb", "y"),
+            ("xxYww", "y"),
+            ("xxYbb", "null"),
+            ("xybbb", "null"),
+            ("xbbbb", "x"),
             ("xxqqb", "x"),
             ("ppyyb", "y"),
             ("ppqqb", least),

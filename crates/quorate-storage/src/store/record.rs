@@ -35,6 +35,7 @@ const FEE_BYTES: usize = 5;
 const SLOT_BOUND_FLAG: u8 = 1;
 const MIGRATED_FLAG: u8 = 2;
 const PROVISIONAL_FLAG: u8 = 4;
+const RIVAL_FLAG: u8 = 8;
 
 pub(super) type Fields = [u8; FIELD_BYTES];
 
@@ -45,7 +46,8 @@ pub(super) fn encode_fields(outcome: &Outcome) -> Fields {
     };
     let flags = u8::from(outcome.is_slot_bound) * SLOT_BOUND_FLAG
         + u8::from(outcome.is_migrated) * MIGRATED_FLAG
-        + u8::from(outcome.is_provisional) * PROVISIONAL_FLAG;
+        + u8::from(outcome.is_provisional) * PROVISIONAL_FLAG
+        + u8::from(outcome.details.has_rival) * RIVAL_FLAG;
     let Execution { error, fee_lamports, solana_slot } = outcome.details.execution;
     let lead = solana_slot.and_then(|solana_slot| solana_slot.checked_sub(outcome.slot)?.checked_add(1));
     let mut fields = [0; FIELD_BYTES];
@@ -111,7 +113,17 @@ pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Out
         is_slot_bound: flags & SLOT_BOUND_FLAG != 0,
         is_provisional: flags & PROVISIONAL_FLAG != 0,
         is_migrated: flags & MIGRATED_FLAG != 0,
-        details: OutcomeDetails { time_ms, token, metadata, fee_payer, execution, charge, vote, unknown_voters },
+        details: OutcomeDetails {
+            time_ms,
+            token,
+            metadata,
+            fee_payer,
+            execution,
+            charge,
+            vote,
+            unknown_voters,
+            has_rival: flags & RIVAL_FLAG != 0,
+        },
     })
 }
 

@@ -69,6 +69,7 @@ fn create_outcome() -> Outcome {
             charge: Some(Default::default()),
             vote: None,
             unknown_voters: ExecutorSet::EMPTY,
+            has_rival: false,
         },
         is_provisional: false,
     }

@@ -78,6 +78,29 @@ fn landing_whose_certificate_is_lost_gets_the_certified_token_or_none() {
     }
 }
 
+/// A, B and C certify the first request, and lose their disks in turn before its block arrives. Only the votes for the second remain.
+#[test]
+fn landing_whose_voters_lose_their_disks_in_turn_does_not_get_the_token_of_a_rival() {
+    for token_names in [["first", "second"], ["second", "first"]] {
+        let mut world = start_world(create_settings());
+        world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+        world.apply_fault(FaultKind::BlockLag { delay_us: 5 * SECOND }.with_targets(ALL));
+        let losses = [drop_messages(&mut world, &[A, B, C], &[D, E]), drop_messages(&mut world, &[D, E], &[A, B, C])];
+        land_equal_requests(&mut world, [A, D], token_names);
+        let outage = kill_executors(&mut world, &ALL);
+        losses.into_iter().chain([outage]).for_each(|fault| world.undo_fault(fault));
+        for index in [A, B, C] {
+            assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+            restart_executor(&mut world, index, FaultKind::Wipe);
+        }
+        assert_eq!(get_intent(&world).outcome_holders, to_set(&[]));
+        world.run_for(TIMEOUT_US);
+        let outcome = world.list_outcomes(E).remove(0);
+        assert_eq!((outcome.is_provisional, outcome.details.token), (false, None), "token_names={token_names:?}");
+        finish_run(&mut world);
+    }
+}
+
 /// A and B vote for different tokens, which permits the send. C could have completed either certificate.
 #[test]
 fn landing_without_a_certificate_gets_a_token_if_no_executor_has_restarted() {
