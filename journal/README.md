@@ -72,6 +72,7 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 - [The testbed's cost in a cascade](testbed-cost.md)
 - [An overload should land the capacity](overload-at-capacity.md)
 - [Overload on separate machines](overload-on-machines.md)
+- [Overload on separate machines](overload-on-machines.md)
 - [Intervals at a high rate](batching-intervals.md)
 
 ## Storage

@@ -9,7 +9,7 @@ simulator's `known_issues.rs`.
 | A vote excludes a silent peer, and the only other one has an undetected fault. | `known_issue_exclusion_that_meets_a_second_fault_misses` |
 | A request is lost between regions over 100 ms apart. Relaying every request overloaded narrow links. | `known_issue_request_that_is_lost_between_distant_regions_misses` |
 | Both executors that have the request fail before the bot can know. | `known_issue_failure_of_both_executors_with_the_request_misses` |
-| Links are too narrow for the load, and the admission [does not reject](bug-narrow-links-use-up-ids.md) every miss. | `known_issue_capped_uplinks_with_deep_buffers_use_up_ids`, `known_issue_overloaded_links_with_shallow_buffers_use_up_the_ids_of_short_windows` |
+| Links are too narrow for the load, and the admission [does not reject](bug-narrow-links-use-up-ids.md) every miss. | `known_issue_overloaded_links_with_shallow_buffers_use_up_the_ids_of_short_windows` |
 | The ingress is cut off for 2 s, and accepts a request with a long window before it has noticed that. | `known_issue_long_window_does_not_outlast_a_partition_of_its_ingress` in `long_windows.rs` |
 | In an overload, more than 3.8 executors sign each admitted intent. 6fe0289 had removed this bound. | `known_issue_backups_do_not_stay_deferred_in_an_overload` |
 

@@ -5,6 +5,9 @@
 //! because only then does a rejection save anything. In such an overload it admits at the pace of those votes, or of its
 //! outcomes if the ledger's link has the backlog, and keeps the queue short. Behind overloaded peer links it rejects what
 //! would arrive too late.
+//!
+//! An overload is *severe* once admitted requests miss in it. The rise of the round trips then counts as a queue too,
+//! because it includes the wait in the network and in the sockets. `journal/overload-on-machines.md` has the traces.
 
 mod build_estimator;
 mod fair_share;
@@ -31,6 +34,9 @@ use self::queue_estimator::{MIN_IN_FLIGHT_COUNT, QueueEstimator};
 const MIN_OVERLOAD_QUEUE_US: u64 = 150_000;
 /// ...and ends after this long without a standing queue or a rejection.
 const OVERLOAD_HOLD_US: u64 = 200_000;
+/// The same for a severe overload. Its requests expire and leave the cluster idle for longer than the usual hold, and the
+/// whole flood would then enter again.
+const SEVERE_HOLD_US: u64 = 1_000_000;
 
 /// Lower ranks are rejected first. The key decides, so that a request that tries several ingresses is not admitted more often.
 fn get_rank(key: IntentKey) -> u8 {
@@ -54,6 +60,7 @@ struct Admission {
     overloaded_until_us: u64,
     /// Until then the queue of the overload counts as standing, and admission shortens it.
     standing_until_us: u64,
+    severe_until_us: u64,
 }
 
 impl Admission {
@@ -64,8 +71,9 @@ impl Admission {
     /// Reports a new intent whose deadline is `remaining_us` away.
     pub fn record_admission(&mut self, now_us: u64, key: IntentKey, remaining_us: u64) {
         // The last certificate that is in time elsewhere reaches this executor half a round trip later.
-        let timeout_us = remaining_us + self.path.unwrap_or_default().round_trip_us / 2;
-        self.estimator.record_admission(now_us, key, timeout_us);
+        let path = self.path.unwrap_or_default();
+        let can_land = remaining_us > path.ledger_us + CONGESTION_DELAY_US;
+        self.estimator.record_admission(now_us, key, remaining_us + path.round_trip_us / 2, can_land);
     }
 
     pub fn has_standing_queue(&self, now_us: u64) -> bool {
@@ -90,7 +98,13 @@ impl Admission {
     /// because its answer is `pending`, and a token with few intents under way is not the cause of an overload.
     pub fn admits_request(&mut self, now_us: u64, key: IntentKey, remaining_us: u64, counts: UnfinishedCounts) -> bool {
         let Some(path) = self.path.filter(|_| counts.token_count > MIN_IN_FLIGHT_COUNT) else { return true };
-        let queue_us = self.estimator.measure_queue_us(now_us, path.round_trip_us).max(path.reported_queue_us);
+        self.estimator.set_overload(self.severe_until_us);
+        if (path.is_congested() || path.has_link_overload) && self.estimator.has_misses(now_us) {
+            self.severe_until_us = now_us + SEVERE_HOLD_US;
+        }
+        let is_severe = now_us < self.severe_until_us;
+        let round_trip_us = if is_severe { path.base_round_trip_us } else { path.round_trip_us };
+        let queue_us = self.estimator.measure_queue_us(now_us, round_trip_us).max(path.reported_queue_us);
         let slack_us = remaining_us.saturating_sub(path.ledger_us);
         // The queue on a link may be foreign traffic, which no rejection shortens, so only a request that cannot land is rejected.
         if path.has_link_overload && path.reported_queue_us > slack_us {
@@ -106,11 +120,16 @@ impl Admission {
         };
         let (low_us, high_us) = (target_us / 4, target_us * 2 / 3);
         let standing_us = if now_us < self.overloaded_until_us { low_us } else { budget_us.max(MIN_OVERLOAD_QUEUE_US) };
+        if is_severe && (path.is_congested() || path.has_link_queue) && queue_us >= low_us {
+            self.severe_until_us = now_us + SEVERE_HOLD_US;
+            self.standing_until_us = self.standing_until_us.max(now_us + OVERLOAD_HOLD_US);
+        }
+        self.overloaded_until_us = self.overloaded_until_us.max(self.severe_until_us);
         let is_flooded =
             path.has_cpu_congestion && path.predicted_queue_us > (budget_us * 3 / 4).max(MIN_OVERLOAD_QUEUE_US);
         if path.is_congested() && queue_us >= standing_us || is_flooded {
             self.standing_until_us = now_us + hold_us;
-            self.overloaded_until_us = self.standing_until_us;
+            self.overloaded_until_us = self.standing_until_us.max(self.severe_until_us);
         }
         if now_us >= self.overloaded_until_us {
             return true;
@@ -122,7 +141,7 @@ impl Admission {
         }
         let key_limit_us = low_us + (high_us - low_us) * u64::from(get_rank(key)) / 256;
         let limit_us = if now_us < self.standing_until_us { key_limit_us } else { budget_us };
-        let predicted_us = self.estimator.predict_queue_us(now_us, path.round_trip_us).max(path.reported_queue_us);
+        let predicted_us = self.estimator.predict_queue_us(now_us, round_trip_us).max(path.reported_queue_us);
         let is_admitted = !is_flooded && predicted_us <= limit_us.max(CONGESTION_DELAY_US);
         // A burst after an idle interval has no recent throughput, so the prediction alone does not show an overload.
         if !is_admitted && path.is_congested() {

@@ -10,6 +10,9 @@ use super::{MIN_OVERLOAD_QUEUE_US, OVERLOAD_HOLD_US};
 /// A link's overload ends after this long without a queue. The reports of its queue wait in a queue themselves.
 const LINK_OVERLOAD_HOLD_US: u64 = 1_000_000;
 
+/// The base delay of a link rises by at most this much in a microsecond.
+const MAX_BASE_RISE_NS: u64 = 5;
+
 /// One value per executor.
 type Times = [u64; MAX_EXECUTOR_COUNT];
 
@@ -19,6 +22,8 @@ pub struct QuorumPath {
     pub ledger_us: u64,
     /// From here to this executor's own certificate.
     pub round_trip_us: u64,
+    /// The same without the recent rise of the round trips, which can be a queue in the network or in a socket.
+    pub base_round_trip_us: u64,
     /// What the backlogs in the heartbeats add to `ledger_us`.
     pub reported_queue_us: u64,
     /// The same for the waits that the executors predict for a new build.
@@ -30,6 +35,8 @@ pub struct QuorumPath {
     pub has_load: bool,
     /// This executor's links to its nearest quorum are congested. Another ingress may then be better.
     pub has_link_congestion: bool,
+    /// Every quorum has a member behind a link that has lately had a queue.
+    pub has_link_queue: bool,
     /// Every quorum has a member behind a link whose queue has lately outgrown a request's budget.
     pub has_link_overload: bool,
     /// Most of the executors that can submit have lately had a backlog on their link to the ledger.
@@ -44,6 +51,9 @@ pub struct PathMonitor {
     link_congested_until_us: Times,
     link_overloaded_until_us: Times,
     ledger_congested_until_us: u64,
+    /// The one-way delay to each executor. It follows a fall at once, and a rise slowly.
+    base_delays_ns: Times,
+    updated_us: u64,
 }
 
 impl PathMonitor {
@@ -57,6 +67,7 @@ impl PathMonitor {
     ) -> Option<QuorumPath> {
         let (mut delays_us, mut queues_us) = ([0; MAX_EXECUTOR_COUNT], [0; MAX_EXECUTOR_COUNT]);
         let mut build_waits_us = [u64::from(local.build_wait_ms) * 1000; MAX_EXECUTOR_COUNT];
+        let max_rise_ns = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us)) * MAX_BASE_RISE_NS;
         for index in cluster.members.iter() {
             let configured_us = cluster.get_delay_us(cluster.get_own_index(), index);
             let (backlog_us, disk_us, link_queue_us) = if cluster.peers.contains(index) {
@@ -68,6 +79,9 @@ impl PathMonitor {
                 (local.backlog_us, local.disk_backlog_us, 0)
             };
             queues_us[index] = backlog_us;
+            let base_ns = &mut self.base_delays_ns[index];
+            *base_ns =
+                (*base_ns + max_rise_ns).clamp(configured_us.min(delays_us[index]) * 1000, delays_us[index] * 1000);
             // No rejection makes a slow disk faster.
             if backlog_us > disk_us + CONGESTION_DELAY_US {
                 self.cpu_congested_until_us[index] = now_us + OVERLOAD_HOLD_US;
@@ -98,7 +112,10 @@ impl PathMonitor {
             true => 0,
             false => QuorumPath::find(cluster, &view, &delays_us, &build_waits_us)?.reported_queue_us,
         };
+        let base_delays_us = self.base_delays_ns.map(|delay_ns| delay_ns / 1000);
         Some(QuorumPath {
+            base_round_trip_us: QuorumPath::find(cluster, &view, &base_delays_us, &queues_us)?.round_trip_us,
+            has_link_queue: is_in_every_quorum(links),
             predicted_queue_us: predicted_queue_us.max(build_waits_us[cluster.get_own_index()]),
             // The round trip to a certificate hides this executor's own backlog, and its vote is in the nearest quorum.
             reported_queue_us: path.reported_queue_us.max(local.backlog_us - local.disk_backlog_us) + ledger_backlog_us,

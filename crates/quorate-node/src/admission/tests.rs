@@ -7,11 +7,13 @@ use super::*;
 const PATH: QuorumPath = QuorumPath {
     ledger_us: 41_000,
     round_trip_us: 80_000,
+    base_round_trip_us: 80_000,
     reported_queue_us: 0,
     predicted_queue_us: 0,
     has_cpu_congestion: false,
     has_load: false,
     has_link_congestion: false,
+    has_link_queue: false,
     has_link_overload: false,
     has_ledger_congestion: false,
 };

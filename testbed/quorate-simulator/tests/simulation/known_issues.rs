@@ -64,8 +64,7 @@ fn known_issue_tie_directly_after_a_crash_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "missed without a rejection")]
-fn known_issue_capped_uplinks_with_deep_buffers_use_up_ids() {
+fn capped_uplinks_with_deep_buffers_reject_most_of_what_misses() {
     let report = run_overloaded_links("'us-east', 'eu-central'");
     let figures = report.sum_figures();
     assert!(figures.rejected_count * 2 >= figures.get_missed_count(), "missed without a rejection:\n{report}");

@@ -203,6 +203,25 @@ fn overloaded_links_with_deep_buffers_reject_triggers_that_cannot_land() {
     assert!(figures.rejected_count * 4 >= figures.get_missed_count(), "{report}");
 }
 
+/// Without the hold of a severe overload, admission alternates between taking everything, which misses, and nothing.
+#[test]
+fn overload_in_which_admitted_intents_miss_keeps_landing_and_rejects_the_rest() {
+    let cases = [
+        (0.3, 140_000, "kind = 'bandwidth'\nmbit_s = 70", 22_000.0),
+        (1.0, 250_000, "kind = 'packet_loss'\nloss_percent = 10", 80_000.0),
+    ];
+    for (cost_factor, rate, fault, min_landing_rate) in cases {
+        let settings = LoadSettings { scale: 0.05, cost_factor, ..SETTINGS };
+        let targets = "targets = ['us-east', 'eu-central', 'ap-northeast']";
+        let regions = "regions = { us-east = 0.5, eu-central = 0.3, ap-northeast = 0.2 }";
+        let timeline = format!("{regions}\n[[phase]]\nrate = {rate}\n[[fault]]\nat_s = 0\n{targets}\n{fault}");
+        let report = run_seeded_timeline(42, settings, "global", 5, &timeline);
+        let steady = Figures::sum(report.seconds[1..5].iter().flatten());
+        assert!(steady.get_landed_count() as f64 > 4.0 * min_landing_rate * settings.scale, "{fault}\n{report}");
+        assert!(steady.rejected_count * 100 > steady.get_missed_count() * 90, "{fault}\n{report}");
+    }
+}
+
 /// Without the bandwidth caps, these executors land every trigger of those seconds. See `bug-random-workload-misses.md`.
 #[test]
 #[should_panic(expected = "triggers miss after the outage")]
