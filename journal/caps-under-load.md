@@ -65,6 +65,20 @@ in the spent sets for two seconds, and a report searched a tree a dozen times fo
 
 A tester (a model) had seen refusals wait 10 s after a power loss near a spent cap. The longest wait was 4.7 s in 18 simulated runs with one or two such losses, and under 3.5 s after six on `dev`.
 
+## Caps, the mix and redundant bots
+
+The busiest executor took 39 to 40 us per intent with caps and the mix of `surge.toml`, against 29 without both. We guessed that the mix explained much of that. It explains almost none.
+These are alternating runs of 15af346f at 60,000/s for 5 s, at high priority on a busy machine with AVX-512. Each figure is the busiest executor's CPU time in us per intent.
+
+| Load | Without caps | With caps | Medians |
+| --- | --- | --- | --- |
+| Liquidations | 28.6, 28.3, and a run that missed 177,612 | 30.1, 30.4, 30.0 | +6% |
+| The mix | 28.4, 28.5, 29.7 | 31.3, 31.1, 31.8 | +10% |
+| The mix, with 3% redundant triggers | 28.6, 30.7, 29.2 | 32.7, 31.3, 35.1 | +12% |
+
+The other runs had no miss; that one's cause was not traced. With caps an intent had 0.03 to 0.2 fewer signers and 115 to 190 more bytes between regions. The
+[holes](#holes) grow with the rate, so this rate understates the cascade's cost. Only the liquidations are clearly under the target of 10%.
+
 ## What remains
 
 - A claim follows the ingress's signature, so its queue is in series with the link. In the simulator's bursts Tokyo's p99 is 179 ms instead of 138. A claim needs only the
