@@ -63,3 +63,10 @@ Dropping the assumption without the flag would lose the token whenever the voter
 **Cost.** The token is now also null if equal requests have collided, one executor has voted in a later round, and three others have restarted before the landing was stored. Their disks look like ones that were rolled back between the rounds.
 
 **Test:** `landing_whose_voters_lose_their_disks_in_turn_does_not_get_the_token_of_a_rival`, with the mutation `lost-quorum-ignored`.
+
+## A copied request that was not logged
+
+Seed 2027404550 raised a false alarm. A rolled-back voter's start got the intent first from a peer that had voted for other bytes, and logged its close. A later source added the request that landed, but did not change the close, so
+no record was appended. The disk then counted as recovered, although the copy was only in memory. The executor restarted before the log renewed that record, and the other two voters lost their disks.
+
+**Fix.** A start or a join appends the record again if a source adds a request. **Test:** `start_logs_a_request_that_it_copies_after_its_close`, with the mutation `copied-request-not-logged`.

@@ -65,8 +65,9 @@ impl Candidates {
         self.list_summaries(None).into_iter().next().map(to_request).unwrap_or_default()
     }
 
-    /// Keeps those of `summaries` that tell something new.
-    pub fn restore_summaries(&mut self, summaries: &[RequestSummary]) {
+    /// Keeps those of `summaries` that tell something new, and returns whether there was one.
+    pub fn restore_summaries(&mut self, summaries: &[RequestSummary]) -> bool {
+        let known_count = self.summaries.len();
         for summary in summaries {
             let is_covered_by = |known: &RequestSummary| match summary.signature_head {
                 _ if known.is_rival_of(summary) || known.vote.is_none() && summary.vote.is_some() => false,
@@ -77,6 +78,7 @@ impl Candidates {
                 self.summaries.push(summary.clone());
             }
         }
+        self.summaries.len() > known_count
     }
 
     /// Adds the caps of `claim` that this executor's document lacks to the charge of its build `check`.

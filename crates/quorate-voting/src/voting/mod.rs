@@ -214,7 +214,9 @@ impl Voting {
 
     pub fn restore(&mut self, context: &mut Context, unfinished: &UnfinishedIntent) {
         context.header.update_deadline(unfinished.terms.deadline_ms);
-        self.candidates.restore_summaries(&unfinished.requests);
+        // A later source can add a request without changing the close. This disk may then hold its last copy.
+        let has_unlogged_request =
+            self.candidates.restore_summaries(&unfinished.requests) && self.records.has_log_record();
         if unfinished.has_record {
             // A join needs only the closes, because this process knows its own votes.
             if !context.shared.is_active {
@@ -226,7 +228,7 @@ impl Voting {
             self.is_ingress = true;
             self.records.log_requests(context, &self.candidates);
         }
-        if self.records.has_unlogged_reservations() {
+        if has_unlogged_request || self.records.has_unlogged_reservations() {
             self.records.log_reservations(context, &self.candidates);
         }
     }

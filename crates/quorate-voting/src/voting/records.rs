@@ -369,6 +369,11 @@ impl Records {
         self.logged_reservations.1 < self.reservations.get_total_count()
     }
 
+    pub fn has_log_record(&self) -> bool {
+        self.log_epoch.is_some()
+    }
+
+    /// Appends this executor's record again, with its present reservations and requests.
     pub fn log_reservations(&mut self, context: &mut Context, candidates: &Candidates) {
         self.append_record(context, candidates, self.get_own_record(context.shared.cluster.get_own_index()));
     }

@@ -3,7 +3,7 @@
 use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 use quorate_types::{ExecutorIndex, TokenId};
 
-use crate::collisions::start_global_world;
+use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
 
 /// Gives each of `ingresses` an equal request at once. Returns the time until the landing.
@@ -99,6 +99,28 @@ fn landing_whose_voters_lose_their_disks_in_turn_does_not_get_the_token_of_a_riv
         assert_eq!((outcome.is_provisional, outcome.details.token), (false, None), "token_names={token_names:?}");
         finish_run(&mut world);
     }
+}
+
+/// D and E vote for other bytes, and copy the request that has landed in their next start. They then hold its only copies.
+#[test]
+fn start_logs_a_request_that_it_copies_after_its_close() {
+    let mut world = start_world(Settings { checkpoint_interval_us: 10 * SECOND, ..create_settings() });
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 5 * SECOND }.with_targets(ALL));
+    let losses = [drop_messages(&mut world, &[A, B, C], &[D, E]), drop_messages(&mut world, &[D, E], &[A, B, C])];
+    [create_rival(0, A, 1), create_rival(0, D, 2)].iter().for_each(|trigger| _ = world.fire_trigger(trigger));
+    assert!(world.wait_until(SECOND, |world| count_landings(world) == 1 && find_voters(world) == to_set(&ALL)));
+    let outage = kill_executors(&mut world, &ALL);
+    losses.into_iter().chain([outage]).for_each(|fault| world.undo_fault(fault));
+    assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    let outage = kill_executors(&mut world, &ALL);
+    assert_eq!(get_intent(&world).outcome_holders, to_set(&[]));
+    [A, B, C].into_iter().for_each(|index| world.wipe_disk(index));
+    [outage, lag].into_iter().for_each(|fault| world.undo_fault(fault));
+    world.run_for(2 * TIMEOUT_US);
+    let outcome = world.list_outcomes(A).remove(0);
+    assert!(!outcome.is_provisional && outcome.action_hash.is_some(), "outcome={outcome:?}");
+    finish_run(&mut world);
 }
 
 /// A and B vote for different tokens, which permits the send. C could have completed either certificate.
