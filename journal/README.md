@@ -226,6 +226,7 @@ Each note has the cause of a bug, its fix and its test. Many of the rules that t
 - [A landing early in a period stayed with its voters after their restart](bug-early-landing-is-not-adopted.md)
 - [A liquidation that the token may never run used up its id](bug-forbidden-strategy-uses-up-id.md)
 - [A landing that was counted before the clocks agreed vanished from its cap](bug-landing-counted-in-old-period.md)
+- [Losing claims blocked a cap without a fault](bug-losing-claims-block-a-cap.md)
 - [A landing was refunded after its other voters had lost their disks](bug-presumed-landing-is-refunded.md)
 - [After `period_s` was shortened and restored, no peer adopted the earlier sum](bug-restored-period-is-not-adopted.md)
 - [A settlement that raced a landing hid its amount from the peers](bug-settlement-hides-landing-from-cap.md)
