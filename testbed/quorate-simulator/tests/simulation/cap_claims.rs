@@ -296,3 +296,23 @@ fn redundant_bots_near_a_cap_leave_no_unit_blocked() {
         crate::cap_faults::assert_exact_usage(&world);
     }
 }
+
+/// Far from the cap, the peers spend the granted claim before Tokyo's arrives, and so do not report that.
+#[test]
+fn holder_of_a_late_losing_claim_drops_its_units_while_a_peer_is_down() {
+    let mut world = start_global_world_without(&[B], 5_000);
+    for intent_number in 0..20 {
+        world.fire_trigger(&create_capped_trigger(&world, intent_number, C));
+        let pin = Pin::First { is_unchanged: true };
+        world.fire_trigger(&Trigger { pin, ..create_capped_trigger(&world, intent_number, E) });
+    }
+    world.run_for(3 * SECOND);
+    assert_eq!(world.get_history().ledger.landings.len(), 20);
+    let get_blocked_count = |world: &World| {
+        let usage = world.list_cap_usage().pop().expect("E is running");
+        usage.spent + usage.reserved
+    };
+    assert!(get_blocked_count(&world) > sum_transfers(&world), "no losing claim is left");
+    assert!(world.wait_until(15 * SECOND, |world| get_blocked_count(world) == sum_transfers(world)));
+    finish_run(&mut world);
+}
