@@ -70,8 +70,8 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 - [Caps under load](caps-under-load.md)
 - [What the outcomes cost](outcome-costs.md)
 - [The testbed's cost in a cascade](testbed-cost.md)
+- [The whole machine's profile, and the interfaces' times](machine-profile-and-interfaces.md)
 - [An overload should land the capacity](overload-at-capacity.md)
-- [Overload on separate machines](overload-on-machines.md)
 - [Overload on separate machines](overload-on-machines.md)
 - [Intervals at a high rate](batching-intervals.md)
 
@@ -222,6 +222,7 @@ Each note has the cause of a bug, its fix and its test. Many of the rules that t
 
 - [A cap counted too much](bug-cap-counts-too-much.md)
 - [A cap was exceeded without a fault](bug-cap-exceeded-without-fault.md)
+- [Losing claims blocked a cap without a fault](bug-losing-claims-block-a-cap.md)
 - [Up to 5/3 of a cap landed](bug-cap-under-concurrency.md)
 - [A landing early in a period stayed with its voters after their restart](bug-early-landing-is-not-adopted.md)
 - [A liquidation that the token may never run used up its id](bug-forbidden-strategy-uses-up-id.md)

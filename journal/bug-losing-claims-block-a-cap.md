@@ -22,7 +22,8 @@ spent a claim that was then superseded. Past half of a cap, an intent outside a 
 128 runs blocked a unit, and the tester's script passed twice.
 
 **The model** (`cap_reports` with `spent_claims`) gives a counterexample if two reports suffice, if a report outlives its incarnation, or if an executor reports a reservation that it has copied.
-The last came from our first version of the model; the product reports only what the process has reserved and synced.
+The last came from our first version of the model; the product reports only what the process has reserved and synced. It has no violation in 3.8 million states with a disk fault after the landing.
+A search with a disk fault at any time did not end in 500 s.
 
 **What remains.** A report that is lost, or over 2 s late, leaves the claim to the comparison as before. So does a rival that arrives after the landing of a batch. The units stay blocked only if a
 third executor then spends them for another losing claim within about 4 s.
