@@ -31,6 +31,10 @@ Three runs of the first 16 s of `empty-disk.toml` on 9ca1a269, with 20 million o
 
 Most misses were rejections while the quorum needed that executor or had lost another. The second run also missed before the wipe. I did not separate the host from the cost of the copy and the look-ups.
 
+A later run of the whole workload, on a quiet machine, missed 130 of 879,219 as `quorum_timeout`, in the seconds in which the two killed executors return. I could not reproduce that, and **its cause is not traced.** The simulator
+misses none, but has no preloaded history. Three runs with 10 million outcomes, the same faults within 12 s, and the admission changes that followed that run missed none of 480,000 each, on a busy machine without pinned threads.
+The empty disk was ready after 0.98 to 1.16 s, and the two returning executors after 2.7 to 3.3 s.
+
 ## The model
 
 `models/history.rs` has 18,808 states, and a counterexample for each of six rules. The least obvious is the disk: if the log counted the start as complete, three disks that were replaced in turn would be three synced sources without the history.
