@@ -27,3 +27,8 @@ A search with a disk fault at any time did not end in 500 s.
 
 **What remains.** A report that is lost, or over 2 s late, leaves the claim to the comparison as before. So does a rival that arrives after the landing of a batch. The units stay blocked only if a
 third executor then spends them for another losing claim within about 4 s.
+
+**Faults still block units.** A restart spends a landing's undecided reservations, and a start unites its sources' spent units. With kills, rollbacks, wipes and partitions while a cap filled, the tester's
+trials blocked 1 to 213 units of 1,000 or 1,600 in 18 of 24 cases after the fix, and exceeded no cap. Other seeds before it blocked some in 60% of 64.
+
+**The price.** For about one round trip after a landing past half of a cap, an intent that no longer fits waits as it does behind any reservation, and is refused only then.
