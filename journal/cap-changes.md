@@ -38,6 +38,10 @@ outage past the retention. No executor can tell it from the unsafe history, so t
 We also considered returning any surplus of spent units over the exact sum, which would end every blocked unit at once. Raising the limit by it lets the surplus stand in for lost units in a
 later coverage check. Dropping it needs agreement on the units, because an executor adopts again what three peers have. Neither was built.
 
+So faults still block units. In 48 trials on real processes, an independent tester's (a model's) script filled caps of 1,000 or 1,300 with one to three copies of each id under kills, rollbacks and wipes.
+None exceeded its cap, and 30 blocked 1 to 259 units, 1,611 in all. The likely cause, by reading: a start restores every source's claims without their tally and spends them all, so two starts make a
+quorum of any losing claim's holder.
+
 ## A change of `period_s`
 
 `apply` dated the change by the operator's clock. Every date fails somehow, because a document can arrive at any time.
