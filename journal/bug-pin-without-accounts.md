@@ -12,6 +12,9 @@
 **Fix.** Heartbeats have one mask for missed polls and one for missing streams, and the pin names what no quorum has. A strategy waits for a pin with its accounts, and otherwise gets `stale_feed`. It takes the next block only if that can still have a quorum,
 and after a wait of at most 300 ms. The wait goes into `waiting_tags`, which count as a response and as nothing else.
 
+**That was not enough.** All 30 then got 503 in two of the tester's four runs, because the polls stayed slow for about 4 s after the executor was ready, until it had read the earlier blocks. They now yield only while it is not ready or is fenced.
+Afterwards the script passed three runs, and failed in its setup in the next three, at a load average of over 150. In six further runs on that machine no id was refused, and 55 of the 126 printed calls got 503; the two traced runs had a validator that did not reply within 1 s.
+
 | option | why not |
 | --- | --- |
 | Become ready only after three polled blocks | It covers starts, but not slow nodes or streams, and delays `instructions`, which need no account. |

@@ -77,6 +77,7 @@ impl HealthPublisher {
         if let Some(solana) = ledger.get_solana() {
             // A start with every peer ends before the blocks of the downtime are followed, and the fence waits for those.
             solana.set_recovering(self.ready_slot.is_none_or(|slot| followed_slot < slot));
+            solana.set_voting(self.node.is_ready() && !tracker.get_view().is_fenced);
         }
         let is_independent = |peer, fallback_index: usize| {
             let hashes = tracker.get_peer_status(peer).heartbeat.health.node_hashes;

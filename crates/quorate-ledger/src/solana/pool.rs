@@ -210,6 +210,7 @@ pub(super) struct NodePool {
     status: Mutex<PoolStatus>,
     slots: watch::Sender<Vec<NodeSlots>>,
     is_recovering: AtomicBool,
+    is_voting: AtomicBool,
     table_precedence_until: Mutex<Instant>,
     /// The newest confirmed bank, whose heights are verified.
     bank: Mutex<Option<Arc<Bank>>>,
@@ -227,6 +228,7 @@ impl NodePool {
             status: Mutex::new(status),
             slots,
             is_recovering: AtomicBool::new(false),
+            is_voting: AtomicBool::new(false),
             table_precedence_until: Mutex::new(Instant::now()),
             bank: Mutex::default(),
         });
@@ -257,9 +259,9 @@ impl NodePool {
     }
 
     /// Returns whether the block scanner of a recovering executor is waiting for the rate limit. Nothing else is urgent
-    /// then.
+    /// then, unless the executor already votes.
     pub fn is_replaying(&self) -> bool {
-        self.is_recovering() && self.is_backlogged()
+        self.is_recovering() && !self.is_voting.load(Ordering::Relaxed) && self.is_backlogged()
     }
 
     /// Lets reads of lookup tables take the requests of the polls and probes for a moment.
@@ -285,6 +287,10 @@ impl NodePool {
 
     pub fn set_recovering(&self, is_recovering: bool) {
         self.is_recovering.store(is_recovering, Ordering::Relaxed);
+    }
+
+    pub fn set_voting(&self, is_voting: bool) {
+        self.is_voting.store(is_voting, Ordering::Relaxed);
     }
 
     pub fn get_role(&self, index: usize) -> NodeRole {

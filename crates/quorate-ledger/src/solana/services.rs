@@ -224,6 +224,11 @@ impl SolanaConnection {
         self.pool.set_recovering(is_recovering);
     }
 
+    /// Tells whether the executor votes, so that it needs the accounts of every block even during a recovery.
+    pub fn set_voting(&self, is_voting: bool) {
+        self.pool.set_voting(is_voting);
+    }
+
     /// Lets blocks hold only the signers of an invalid transaction whose fee payer `filter` rejects. Only the first
     /// call counts.
     pub fn set_fee_payer_filter(&self, filter: FeePayerFilter) {

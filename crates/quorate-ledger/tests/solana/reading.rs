@@ -35,17 +35,30 @@ fn start_that_waits_for_get_health_names_the_method() {
     wait_until(|| fixture.poll_link().unwrap().newest_slot.is_some() && fixture.connection.find_problem().is_none());
 }
 
-#[test]
-fn polls_yield_to_the_blocks_of_a_recovery() {
+/// Returns the number of polls during 100 calls for the blocks of a recovery.
+fn count_recovery_polls(is_voting: bool) -> usize {
     let fixture = Fixture::start_with(|settings| settings.max_requests_per_s = 50);
     fixture.connection.set_recovering(true);
+    fixture.connection.set_voting(is_voting);
     let _blocks = fixture.connection.subscribe_blocks(100).unwrap();
     let count_calls = |method: &str| fixture.chain.lock().calls.iter().filter(|call| call["method"] == method).count();
     wait_until(|| !fixture.chain.lock().list_fetched_slots().is_empty());
     fixture.chain.lock().calls.clear();
     wait_until(|| count_calls("getBlock") >= 100);
+    count_calls("getMultipleAccounts")
+}
+
+#[test]
+fn polls_yield_to_the_blocks_of_a_recovery() {
     // At their full rate, the polls outnumber the blocks.
-    assert!(count_calls("getMultipleAccounts") < 60, "poll_count={}", count_calls("getMultipleAccounts"));
+    let poll_count = count_recovery_polls(false);
+    assert!(poll_count < 60, "poll_count={poll_count}");
+}
+
+#[test]
+fn polls_of_an_executor_that_votes_during_its_recovery_keep_up_with_the_blocks() {
+    let poll_count = count_recovery_polls(true);
+    assert!(poll_count >= 10, "poll_count={poll_count}");
 }
 
 #[test]
