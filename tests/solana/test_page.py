@@ -11,7 +11,9 @@ expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
 def test_page_shows_the_balances_and_the_solana_slot_of_a_landing(cluster: Cluster) -> None:
-    answer = cluster.submit_intent(build_action([build_transfer(cluster.fee_payer, create_address(), SOL)]))
+    # The fee payer's balance is above 2^53, so a double cannot hold an odd one.
+    lamports = SOL + 1 - cluster.node.get_balance(cluster.fee_payer) % 2
+    answer = cluster.submit_intent(build_action([build_transfer(cluster.fee_payer, create_address(), lamports)]))
     path = shutil.which(os.environ.get("CHROMIUM_BINARY", "chromium"))
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=path, args=["--no-proxy-server"]).new_page()

@@ -71,7 +71,7 @@ export function createTable(headers, rows, emptyText = "") {
 
 /** @param {number | null | undefined} count */
 export function formatCount(count) {
-  return count == null ? "–" : Math.round(count).toLocaleString("en-US");
+  return count == null ? "–" : (exactIntegers.get(Object(count)) ?? Math.round(count)).toLocaleString("en-US");
 }
 
 /** @param {number | null | undefined} timeMs Unix time */
@@ -84,4 +84,22 @@ export function formatMilliseconds(timeMs) {
   const options = { minimumFractionDigits: 1, maximumFractionDigits: 1 };
   // Adding zero turns a negative zero into zero.
   return timeMs == null ? "–" : `${(Math.round(timeMs * 10) / 10 + 0).toLocaleString("en-US", options)} ms`;
+}
+
+/** @type {WeakMap<object, bigint>} */
+const exactIntegers = new WeakMap();
+
+/**
+ * An integer above 2^53, such as a token's cap, becomes a Number object whose digits `formatCount` shows exactly.
+ * @param {string} text
+ */
+export function parseJson(text) {
+  /** @type {(key: string, value: unknown, context?: { source?: string }) => unknown} */
+  const keepDigits = (_, value, { source = "" } = {}) => {
+    if (Number.isSafeInteger(value) || !/^\d+$/.test(source)) return value;
+    const number = Object(value);
+    exactIntegers.set(number, BigInt(source));
+    return number;
+  };
+  return JSON.parse(text, keepDigits);
 }

@@ -1,6 +1,6 @@
 // Signs in, polls the status and handles look-ups.
 
-import { createElement, getElement, getInput, renderChildren } from "./dom.js";
+import { createElement, getElement, getInput, parseJson, renderChildren } from "./dom.js";
 import { createExplanationNodes } from "./explanation.js";
 import { listGroups, renderGroups, renderOverview, renderVerdict } from "./overview.js";
 
@@ -45,7 +45,7 @@ async function fetchJson({ token }, path) {
   let response, body;
   try {
     response = await fetch(path, options);
-    body = await response.json();
+    body = parseJson(await response.text());
   } catch (cause) {
     const timeoutText = `The executor has not answered within ${REQUEST_TIMEOUT_MS / 1000} s. It may be paused or overloaded.`;
     const connectionText = "The browser cannot connect to the executor. It may be down, or the network may be cut.";
