@@ -69,8 +69,14 @@ An executor held 427 to 439 MiB. With 5,000 changes per second the keeper's WebS
 | Tower, three runs | 313 to 361; 48 to 64; 21 to 33 | 1,307 to 1,429; 4 to 20; 252 to 395 | The check failed, as described below |
 | Tower, with the corrected keeper, on a starved machine | 139; 43; 11 | 1,112; 81; 147 | 327 landed, and 28 attempts were refused |
 | Tower without streams and keepers | 241; 31; 8 | 1,504; 12; 64 | |
+| Tower, after the last fixes, at a load average of about 90, 160 and 230 | 246, 206, 179; 36, 62, 41; 8, 19, 12 | 1,507, 1,148, 1,120; 7, 38, 10; 2, 252, 209 | 541, 387 and 466 landed; 0, 29 and 27 attempts were refused |
+| The same without streams and keepers, at about 180 | 300; 65; 15 | 1,649; 0; 0 | |
 
-Under Tower, 11 to 23% of the transfers got only 503s, against 4% in the one run without streams and keepers. The codes of one run were `overloaded`, `ledger_unavailable`, `stale_feed` and `no_quorum`. The cause of the difference was not isolated.
+Under Tower, 11 to 23% of the transfers got only 503s, against 4% in the one run without streams and keepers. The codes of one run were `overloaded`, `ledger_unavailable`, `stale_feed` and `no_quorum`. The later runs had 0.1, 18 and 16%.
+
+**The 503s came while the chain or the host stood still.** In the run with 18%, most of them fell into three periods that hit all five executors at once. The longest lasted 20 s, and began when all five streams reported no block for 5 s and every executor `ledger_stalled`, so `ledger_unavailable` was right.
+Executors on loopback also lost each other's heartbeats, which no fork explains. The stream of the validator that is never isolated fell silent twice in that run, four times in the run with 16%, and never in the run with 0.1%.
+All processes of a run share one part of a busy machine, and the keepers and their 110 transactions per second add to its work. Whether the plugin itself slows a validator was not separated from that, and no run had a quiet machine.
 
 In those three runs the vault had sweeps whose signatures no keeper had printed. One run was traced: the SDK had kept resending to the executor whose validator had exited, until its timeout of 60 s, and the keeper
 then dropped the id. That executor had told its clients that it was healthy. It now reports `is_slow` while its node trails the quorum's pin by over three blocks, and the keeper settles an id in doubt.

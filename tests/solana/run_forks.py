@@ -107,7 +107,7 @@ def run_load(cluster: Cluster, nodes: list[Node], validators: subprocess.Popen[s
         send_command("exit 4", 25)
     # The last executor has lost its node, and may never learn the outcomes.
     del cluster.executors[4]
-    print("outcomes:", dict(load.check_answers()))
+    print("outcomes:", dict(load.check_answers()), "codes of unused ids:", dict(load.count_rejections()))
     last_slot = max(processed_slots)
     wait_until("the last slot is final", lambda: nodes[0].call_method("getSlot") > last_slot)
     final_slots = set(nodes[0].call_method("getBlocks", first_slot, last_slot))

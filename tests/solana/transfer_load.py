@@ -50,6 +50,7 @@ class TransferLoad:
         self.window_ms = window_ms
         self.cluster, self.rate_per_s, self.recipient = cluster, rate_per_s, create_address()
         self.answers: dict[str, list[Json]] = {}
+        self.error_codes: dict[str, list[str]] = {}
         self.is_stopped = threading.Event()
         self.thread = threading.Thread(target=self.fire_intents)
 
@@ -70,6 +71,8 @@ class TransferLoad:
             status, answer = self.cluster.call_api(index % len(self.cluster.executors), path, request)
             if status == 200:
                 self.answers[request["intent_id"]].append(answer)
+            elif status == 503:
+                self.error_codes.setdefault(request["intent_id"], []).append(answer["error"]["code"])
 
         with ThreadPoolExecutor(1000) as pool:
             for index in itertools.count():
@@ -83,6 +86,10 @@ class TransferLoad:
     def wait_for_landings(self, count: int) -> None:
         balance = self.cluster.node.get_balance(self.recipient) + count * LAMPORTS
         wait_until(f"{count} more transfers land", lambda: self.cluster.node.get_balance(self.recipient) >= balance)
+
+    def count_rejections(self) -> Counter[str]:
+        """Counts the codes of the ids whose three copies all got a 503."""
+        return Counter(code for codes in self.error_codes.values() if len(codes) == 3 for code in codes)
 
     def check_answers(self) -> Counter[str]:
         """Returns the number of ids with each status or refusal reason."""
