@@ -23,6 +23,7 @@ from solders.keypair import Keypair
 from solders.pubkey import Pubkey
 from solders.system_program import transfer
 from solders.transaction import Transaction
+from stall_monitor import StallMonitor
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -36,6 +37,8 @@ TRANSIENT_REASONS = {"ledger_timeout", "pin_unavailable", "quorum_timeout", "sta
 TRANSIENT_ERROR_CODES = {"ledger_unavailable", "no_quorum", "overloaded", "stale_feed"}
 # Of the intents that a cluster should land, it may refuse this many, and this share in addition.
 MAX_REFUSAL_COUNT, MAX_REFUSAL_RATIO = 2, 0.05
+# Executors need this long to catch up after a stall of the validator. A refusal in that time does not count.
+STALL_RECOVERY_S = 2
 RETRY_DELAY_S = 0.2
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -108,6 +111,9 @@ class Node:
         assert status == 200 and "result" in reply, f"method={method}, status={status}, reply={reply}"
         return reply["result"]
 
+    def send_probe(self) -> None:
+        send_request(self.url, {"jsonrpc": "2.0", "id": 1, "method": "getSlot"})
+
     def get_height(self, commitment: str = "confirmed") -> int:
         return int(self.call_method("getBlockHeight", {"commitment": commitment}))
 
@@ -163,6 +169,7 @@ class Cluster:
         self.lifetime_slots: int = description["lifetime_slots"]
         self.fee_payer = Pubkey.from_string(description["fee_payer"])
         self.node = Node(description["ledger"]["rpc_url"])
+        self.stall_monitor: StallMonitor | None = None
         self.answer_count = 0
         self.transient_reasons: list[str] = []
 
@@ -231,10 +238,17 @@ class Cluster:
 
         return wait_until(f"{intent_id} has an outcome", poll_outcome)
 
-    def count_answer(self, refusal_reason: str | None) -> bool:
-        """Returns whether the answer is a transient refusal. Fails once the cluster has given too many."""
+    def is_near_stall(self, started_s: float) -> bool:
+        return self.stall_monitor is not None and self.stall_monitor.has_stalled_since(started_s - STALL_RECOVERY_S)
+
+    def count_answer(self, refusal_reason: str | None, started_s: float) -> bool:
+        """Returns whether the answer is a transient refusal. Fails once the cluster has given too many, apart from
+        those beside a measured stall. `started_s` is the Unix time of the request."""
+        is_transient = refusal_reason in TRANSIENT_REASONS | TRANSIENT_ERROR_CODES
+        if is_transient and self.is_near_stall(started_s):
+            return True
         self.answer_count += 1
-        if refusal_reason is None or refusal_reason not in TRANSIENT_REASONS | TRANSIENT_ERROR_CODES:
+        if refusal_reason is None or not is_transient:
             return False
         self.transient_reasons.append(refusal_reason)
         max_count = MAX_REFUSAL_COUNT + MAX_REFUSAL_RATIO * self.answer_count
@@ -247,11 +261,12 @@ class Cluster:
         codes: list[str] = []
 
         def poll_reply() -> tuple[int, Json] | None:
+            started_s = time.time()
             status, answer = self.call_api(index, f"/v1/intents?{query}", request)
             if (code := answer.get("error", {}).get("code")) not in TRANSIENT_ERROR_CODES - {expected_code}:
                 return status, answer
             if len(codes) % 10 == 0:
-                self.count_answer(code)
+                self.count_answer(code, started_s)
             codes.append(code)
             return None
 
@@ -264,14 +279,21 @@ class Cluster:
         assert self.read_outcome(1, request["intent_id"])["status"] == "unknown"
 
     def submit_intent(self, action: Json, query: str = "wait_ms=60000", index: int = 0, **fields: object) -> Json:
-        """Returns the first answer that is not a transient refusal. Two of those in a row are the most."""
-        for _ in range(MAX_REFUSAL_COUNT + 1):
+        """Returns the first answer that is not a transient refusal. Without a stall, two of those are the most."""
+        refusals: list[Json] = []
+
+        def submit_attempt() -> Json | None:
             request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action, **fields}
+            started_s = time.time()
             status, answer = self.post_intent(request, query, index)
             assert status in (200, 202), f"status={status}, answer={answer}"
-            if not self.count_answer(answer.get("reason")):
+            if not self.count_answer(answer.get("reason"), started_s):
                 return dict(answer)
-        raise AssertionError(f"every attempt was refused: answer={answer}")
+            refusals.extend([] if self.is_near_stall(started_s) else [answer])
+            assert len(refusals) <= MAX_REFUSAL_COUNT, f"every attempt was refused: refusals={refusals}"
+            return None
+
+        return wait_until("an attempt is not refused", submit_attempt, 0)
 
 
 @contextlib.contextmanager
@@ -284,7 +306,9 @@ def run_dev_cluster(directory: Path, validator_binary: str, *arguments: str) -> 
         try:
             wait_until("the cluster serves", lambda: process.poll() is not None or (data_dir / "cluster.json").exists())
             assert process.poll() is None, "quorate dev has exited"
-            yield Cluster(data_dir)
+            cluster = Cluster(data_dir)
+            with StallMonitor(cluster.node.send_probe) as cluster.stall_monitor:
+                yield cluster
         finally:
             process.terminate()
     shutil.rmtree(data_dir / "ledger")

@@ -6,14 +6,14 @@ import subprocess
 from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
-from solana_helpers import SOL, Cluster, build_action, build_transfer, wait_until
+from solana_helpers import SOL, TIMEOUT_S, Cluster, build_action, build_transfer, wait_until
 from solders.keypair import Keypair
 
 
 def check_status_page(cluster: Cluster, intent_id: str, signature: str) -> None:
     executable_path = shutil.which(os.environ.get("CHROMIUM_BINARY", "chromium"))
     assert executable_path is not None, "chromium is not on PATH; set CHROMIUM_BINARY"
-    expect.set_options(timeout=30_000)
+    expect.set_options(timeout=TIMEOUT_S * 1000)
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=executable_path, args=["--no-proxy-server"]).new_page()
         errors: list[str] = []

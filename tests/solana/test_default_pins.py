@@ -36,23 +36,23 @@ def test_strategy_sees_the_confirmed_change_that_triggered_it(
 
 def test_pin_of_instructions_is_at_least_the_confirmed_height(cluster: Cluster) -> None:
     """After a quarter of its window, such a request does without the block. Only those that were taken sooner count."""
-    indexes, heights = itertools.cycle(range(len(cluster.executors))), dict[str, int]()
+    indexes, heights = itertools.cycle(range(len(cluster.executors))), dict[str, tuple[int, float]]()
 
     def start_transfer() -> bool:
         action = build_action([build_transfer(cluster.fee_payer, create_address(), STEP_LAMPORTS)])
         request: Json = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
         height = cluster.node.get_height()
         wait_until("a block is confirmed", lambda: cluster.node.get_height() > height, 0.002)
-        started = time.monotonic()
+        started_s = time.time()
         assert cluster.post_intent(request, "wait_ms=0", next(indexes))[0] in (200, 202)
-        if time.monotonic() < started + 0.45:
-            heights[request["intent_id"]] = height
+        if time.time() < started_s + 0.45:
+            heights[request["intent_id"]] = (height, started_s)
         return len(heights) == 10
 
     wait_until("ten requests were taken in time", start_transfer, 0)
-    for intent_id, height in heights.items():
+    for intent_id, (height, started_s) in heights.items():
         outcome = cluster.read_outcome(0, intent_id)
-        assert cluster.count_answer(outcome.get("reason")) or outcome["pinned_slot"] > height, outcome
+        assert cluster.count_answer(outcome.get("reason"), started_s) or outcome["pinned_slot"] > height, outcome
 
 
 @pytest.mark.parametrize("trail_ms", [0, 400])

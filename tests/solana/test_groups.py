@@ -1,6 +1,7 @@
 """Two groups share the keys and the chain, and neither mistakes the other's transactions for its own."""
 
 import hashlib
+import time
 import uuid
 from pathlib import Path
 
@@ -25,8 +26,9 @@ def land_transfer(cluster: Cluster, group: int, index: int) -> Json:
 
     def try_landing() -> Json | None:
         request = {"intent_id": create_id(group), "window_ms": 10_000, "action": action}
+        started_s = time.time()
         answer = cluster.post_intent(request, "wait_ms=60000", index)[1]
-        return None if cluster.count_answer(answer.get("reason")) else answer
+        return None if cluster.count_answer(answer.get("reason"), started_s) else answer
 
     answer = wait_until(f"an intent of group={group} has an answer", try_landing)
     assert answer["status"] == "submitted", answer

@@ -4,12 +4,14 @@ import asyncio
 import json
 import re
 import subprocess
+import time
 import uuid
 from pathlib import Path
 
 import pytest
 import quorate
 from solana_helpers import (
+    RETRY_DELAY_S,
     SOL,
     TIMEOUT_S,
     Cluster,
@@ -157,8 +159,14 @@ def test_sdk_reports_the_provisional_result_before_its_answer(cluster: Cluster) 
             while True:
                 results: list[quorate.Provisional] = []
                 intent = quorate.Intent(uuid.uuid4().hex, action, window_ms=2000)
-                answer = await client.submit(intent, on_provisional=results.append)
-                if not cluster.count_answer(answer.reason if isinstance(answer, quorate.Refused) else None):
+                started_s = time.time()
+                try:
+                    answer = await client.submit(intent, on_provisional=results.append)
+                except quorate.RejectedError as error:
+                    assert cluster.count_answer(error.code, started_s), error
+                    await asyncio.sleep(RETRY_DELAY_S)
+                    continue
+                if not cluster.count_answer(answer.reason if isinstance(answer, quorate.Refused) else None, started_s):
                     return results, answer
 
     results, answer = asyncio.run(asyncio.wait_for(submit_transfer(), TIMEOUT_S))

@@ -17,6 +17,7 @@ from solana_helpers import (
     TRANSIENT_REASONS,
     Cluster,
     Json,
+    Node,
     build_action,
     build_transfer,
     create_address,
@@ -55,7 +56,10 @@ def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expect
 
     cluster.wait_until_healthy()
     try:
-        with StallMonitor(cluster.get_node_url(-1)) as monitor, SwapLoad(market, 5, renews_windows=True) as load:
+        with (
+            StallMonitor(Node(cluster.get_node_url(-1)).send_probe) as monitor,
+            SwapLoad(market, 5, renews_windows=True) as load,
+        ):
             CONDITIONS[condition](cluster)
             first_index = len(load.answers)
             wait_until(f"a series of swaps is taken in time, and a status shows {expected_problem}", is_complete, 0.2)
@@ -68,7 +72,7 @@ def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expect
     # Each started second of late swaps counts as one transient refusal.
     late_count = sum(swap.is_late() and not is_near_outage(swap.started_s) for swap in swaps)
     for _ in range(math.ceil(late_count / load.rate_per_s)):
-        cluster.count_answer("stale_feed")
+        cluster.count_answer("stale_feed", math.inf)
 
 
 @pytest.mark.parametrize(
@@ -103,7 +107,7 @@ def test_paused_ingress_does_not_pin_a_block_from_before_its_pause(cluster: Clus
         return cluster.call_api(0, "/v1/intents?wait_ms=60000", request)
 
     cluster.wait_until_healthy()
-    with StallMonitor(cluster.get_node_url(-1)) as monitor, ThreadPoolExecutor(10) as pool:
+    with StallMonitor(Node(cluster.get_node_url(-1)).send_probe) as monitor, ThreadPoolExecutor(10) as pool:
         cluster.run_command("fault", "pause", cluster.list_names()[0])
         calls = [pool.submit(submit_transfer) for _ in range(10)]
         time.sleep(pause_s)

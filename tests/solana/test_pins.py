@@ -3,6 +3,7 @@
 import base64
 import itertools
 import struct
+import time
 import tomllib
 import uuid
 from pathlib import Path
@@ -29,8 +30,9 @@ def submit_until_taken(cluster: Cluster, action: Json) -> Json:
     request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
 
     def poll_answer() -> Json | None:
+        started_s = time.time()
         status, answer = cluster.call_api(0, "/v1/intents?wait_ms=60000", request)
-        if status == 200 and cluster.count_answer(answer.get("reason")):
+        if status == 200 and cluster.count_answer(answer.get("reason"), started_s):
             request["intent_id"] = uuid.uuid4().hex
             return None
         assert status in (200, 503), answer
@@ -123,9 +125,10 @@ def test_restarted_ingress_does_not_take_the_clusters_price_for_the_market(clust
         price = next(prices)
         cluster.run_command("fault", "kill", cluster.list_names()[0])
         request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
+        started_s = time.time()
         cluster.call_api(1, "/v1/intents", request | {"compute_unit_price": price, "compute_unit_limit": 10_000})
         outcome = cluster.read_outcome(1, str(request["intent_id"]))
-        if cluster.count_answer(outcome.get("reason")) or outcome["status"] != "submitted":
+        if cluster.count_answer(outcome.get("reason"), started_s) or outcome["status"] != "submitted":
             return False
         wait_until("a peer has stored the price", lambda: is_stored(price))
         cluster.restart_executors(lambda text: text)
