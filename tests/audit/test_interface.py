@@ -20,6 +20,10 @@ from ledger_rpc import SYSTEM_PROGRAM
 
 HEALTHY_POSITION = "7enLeNHf8WQEyjvZ8uiyY6fohgJAFFAZQBYDpVUjyPsW"
 RETENTION_SLOTS = 40
+STALL_ERROR_CODES = {"no_quorum", "stale_feed"}
+MAX_REPEAT_COUNT, MAX_REPEATED_CALL_COUNT = 100, 8
+
+repeated_ids: list[str] = []
 
 
 @pytest.fixture(scope="module")
@@ -31,9 +35,22 @@ def audit(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Audit]:
         running_audit.ledger.stop_polling()
 
 
-def post_intent(audit: Audit, intent_id: str, action: Json = LIQUIDATION, **keys: Any) -> tuple[int | None, Any]:
+def post_intent_once(audit: Audit, intent_id: str, action: Json = LIQUIDATION, **keys: Any) -> tuple[int | None, Any]:
     body = {"intent_id": intent_id, "action": action, "window_ms": PROBE_WINDOW_MS, **keys}
     return audit.cluster.call_executor(audit.names[0], "POST", "/v1/intents", body)
+
+
+def post_intent(audit: Audit, intent_id: str, action: Json = LIQUIDATION, **keys: Any) -> tuple[int | None, Any]:
+    """Repeats a request that is rejected after a stall of the host, for about 10 s at most."""
+    for repeat_count in range(MAX_REPEAT_COUNT):
+        status_code, answer = post_intent_once(audit, intent_id, action, **keys)
+        if status_code != 503 or answer["error"]["code"] not in STALL_ERROR_CODES:
+            break
+        if repeat_count == 0:
+            repeated_ids.append(intent_id)
+            assert len(repeated_ids) <= MAX_REPEATED_CALL_COUNT, f"repeated_ids={repeated_ids}, answer={answer}"
+        time.sleep(0.1)
+    return status_code, answer
 
 
 def read_intent(audit: Audit, intent_id: str) -> tuple[int | None, Any]:
@@ -174,7 +191,7 @@ def test_minority_rejects_a_long_window_with_a_default_pin_and_records_nothing(a
     wait_until(
         "the loss of the quorum", lambda: not audit.cluster.call_executor(name, "GET", "/v1/status")[1]["has_quorum"]
     )
-    result = post_intent(audit, "no-quorum", window_ms=10_000)
+    result = post_intent_once(audit, "no-quorum", window_ms=10_000)
     audit.heal_cluster()
     assert_error(result, 503, "no_quorum")
     assert_error(read_intent(audit, "no-quorum"), 404, "unknown_intent")

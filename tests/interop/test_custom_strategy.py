@@ -29,7 +29,7 @@ def test_stop_loss_lands_declines_and_rejects_an_unknown_version(tmp_path: Path)
                 "addresses": [PORTFOLIO, *mints],
                 "parameters": base64.b64encode(stop_price.to_bytes(8, "little")).decode(),
             }
-            return cluster.submit_intent({"intent_id": intent_id, "window_ms": 1000, "action": action})
+            return cluster.submit_intent({"intent_id": intent_id, "action": action})
 
         with pytest.raises(HTTPError) as rejection:
             submit_order("stop/1", 3, 2**64 - 1)

@@ -71,7 +71,7 @@ def submit_instructions(cluster: Cluster, intent_id: str, instructions: list[Ins
     ]
     action = {"kind": "instructions", "instructions": encoded}
     try:
-        return cluster.submit_intent({"intent_id": intent_id, "window_ms": 2000, "action": action, **fields})
+        return cluster.submit_intent({"intent_id": intent_id, "action": action, **fields})
     except HTTPError as error:
         return {"status": error.code, **json.load(error)["error"]}
 

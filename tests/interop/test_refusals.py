@@ -35,7 +35,7 @@ def test_dry_run_and_explain_have_the_values_of_a_refusal(tmp_path: Path) -> Non
     binary = get_binary_path().parent / "examples/panicking_strategy"
     with run_cluster(binary, tmp_path) as cluster:
         for reason, (action, expected_text) in cases.items():
-            intent = {"intent_id": reason, "window_ms": 2000, "action": action}
+            intent = {"intent_id": reason, "action": action}
             answer = cluster.submit_intent({**intent, "dry_run": True})
             assert answer["reason"] == reason and expected_text in answer["detail"], answer
             assert cluster.submit_intent(intent)["reason"] == reason
@@ -46,14 +46,12 @@ def test_dry_run_and_explain_have_the_values_of_a_refusal(tmp_path: Path) -> Non
         calls = {"printing": "BQ==", "threaded": "AQ==", "looping": "Ag==", "recursive": "Aw=="}
         for intent_id, parameters in (calls | {f"logging-{index}": "BA==" for index in range(3)}).items():
             action = {"kind": "custom", "strategy": "panicking", "parameters": parameters}
-            answer = cluster.submit_intent({"intent_id": intent_id, "window_ms": 10_000, "action": action})
+            answer = cluster.submit_intent({"intent_id": intent_id, "action": action})
             assert answer["reason"] == "strategy_panicked", answer
         assert any("halted a strategy's call" in path.read_text() for path in (tmp_path / "logs").glob("*.log"))
 
         action = {"kind": "instructions", "instructions": [MEMO]}
-        assert (
-            cluster.submit_intent({"intent_id": "last", "window_ms": 2000, "action": action})["status"] == "submitted"
-        )
+        assert cluster.submit_intent({"intent_id": "last", "action": action})["status"] == "submitted"
         for executor in json.loads((tmp_path / "cluster.json").read_text())["executors"]:
             assert "State:\tZ" not in Path(f"/proc/{executor['pid']}/status").read_text(), executor
 
@@ -65,7 +63,7 @@ def test_disabled_strategy_is_a_problem_and_a_transient_error(tmp_path: Path) ->
         # Each intent that is built halts a call at its ingress, and 16 of those disable the version.
         for index in range(40):
             try:
-                cluster.submit_intent({"intent_id": f"recursive-{index}", "window_ms": 10_000, "action": action})
+                cluster.submit_intent({"intent_id": f"recursive-{index}", "action": action})
             except urllib.error.HTTPError as error:
                 assert error.code == 503
                 if json.load(error)["error"]["code"] == "strategy_disabled":

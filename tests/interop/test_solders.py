@@ -77,7 +77,7 @@ def check_transaction(wire_bytes: bytes, intent_id: str, read_table: Callable[[P
 
 def land_intent(cluster: Cluster, intent: dict[str, Any]) -> tuple[bytes, list[Instruction]]:
     """Submits `intent`, reads its transaction back from the ledger and checks it."""
-    answer = cluster.submit_intent({"window_ms": 1000, **intent})
+    answer = cluster.submit_intent(intent)
     assert answer["status"] == "submitted", answer
     options = {"encoding": "base64", "maxSupportedTransactionVersion": 0}
     deadline = time.monotonic() + 10

@@ -133,7 +133,7 @@ def test_page_shows_regions_rate_latency_and_refusals(page: Page, cluster: Clust
 
     # The latency covers only requests that this executor received.
     repeat_until(
-        lambda intent_id: cluster.submit_intent({"intent_id": intent_id, "action": MEMO_ACTION, "window_ms": 1500}),
+        lambda intent_id: cluster.submit_intent({"intent_id": intent_id, "action": MEMO_ACTION}),
         lambda: (
             find_figure(page, "submitted/s").inner_text()[0] in "123456789"
             and find_figure(page, "Answer p99").inner_text().startswith("≤")
@@ -262,7 +262,7 @@ def test_delayed_executor_names_itself_and_its_verdict_agrees_with_what_lands(pa
     expect(page.get_by_label("Problems")).to_contain_text("overloaded on us-east-1. ")
     expect(page.locator("#regions .ok")).to_have_text(["active"] * 4)
     expect(page.locator("#scope")).to_contain_text("would land.")
-    answer = cluster.submit_intent({"intent_id": "delayed", "action": MEMO_ACTION, "window_ms": 1500})
+    answer = cluster.submit_intent({"intent_id": "delayed", "action": MEMO_ACTION})
     assert answer["status"] == "submitted"
     run_quorate(cluster, "heal")
     run_quorate(cluster, "fault", "delay", "us-east-1", "--delay-ms=400")

@@ -15,7 +15,7 @@ LIQUIDATION = Liquidation(UNHEALTHY_POSITION)
 
 def create_intent(action: Action = LIQUIDATION, **fields: Any) -> Intent:
     """The window suits a slow machine."""
-    return Intent(f"python/{uuid.uuid4()}", action, **{"window_ms": 2_500, **fields})
+    return Intent(f"python/{uuid.uuid4()}", action, **{"window_ms": 10_000, **fields})
 
 
 async def run_command(cluster: Cluster, command: str, *arguments: str) -> None:

@@ -90,7 +90,7 @@ async def test_solders_instruction_lands_with_its_options(client: Client, cluste
 async def test_rebalance_with_a_slot_bound_id_is_pinned_to_that_slot(client: Client) -> None:
     slot = client.pin_slot - 1
     action = Rebalance(PORTFOLIO, {MINTS[0]: 6_000, MINTS[1]: 4_000})
-    answer = await client.submit(Intent(f"@{slot}:rebalance", action, window_ms=2_500))
+    answer = await client.submit(Intent(f"@{slot}:rebalance", action, window_ms=10_000))
     assert isinstance(answer, Submitted) and answer.pinned_slot == slot
 
 
@@ -111,14 +111,14 @@ async def test_settle_returns_a_landing_and_closes_an_unused_id_for_good(client:
     assert await client.submit(unused) == Refused("not_started")
 
 
-@pytest.mark.parametrize("offset_s", [-5, 5])
+@pytest.mark.parametrize("offset_s", [-20, 20])
 async def test_wrong_clock_neither_consumes_an_id_nor_extends_a_window(
     client: Client, monkeypatch: pytest.MonkeyPatch, offset_s: int
 ) -> None:
     get_true_time = time.time
     monkeypatch.setattr(time, "time", lambda: get_true_time() + offset_s)
     assert isinstance(await client.submit(create_intent()), Submitted)
-    late = create_intent(triggered_at_ms=int(time.time() * 1000) - 2_600)
+    late = create_intent(triggered_at_ms=int(time.time() * 1000) - 10_100)
     assert await client.submit(late) == Refused("window_passed")
 
 

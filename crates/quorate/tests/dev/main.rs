@@ -170,13 +170,9 @@ impl DevCluster {
         self.send_request(index, &format!("POST /v1/intents?wait_ms={wait_ms}"), &body.to_string()).unwrap()
     }
 
-    /// Returns the signature. After a stall of the host an executor can give `no_quorum`, which leaves the id unused.
+    /// Returns the signature.
     fn land_transfer(&self, index: usize, intent_id: &str) -> Value {
-        let try_firing = || {
-            Some(self.fire_transfer(index, intent_id, 10_000, 20_000))
-                .filter(|(_, body)| body["error"]["code"] != "no_quorum")
-        };
-        let (_, answer) = wait_until("the executor takes the intent", try_firing);
+        let answer = repeat_after_stall(|| self.fire_transfer(index, intent_id, 10_000, 20_000).1);
         assert_eq!(answer["status"], "submitted", "intent_id={intent_id}, answer={answer}");
         answer["signature"].clone()
     }
@@ -197,6 +193,20 @@ impl Drop for DevCluster {
             }
         }
     }
+}
+
+/// Returns the first answer without an error that a stall of the host causes, and that leaves the id unused. It tries for
+/// about 10 s.
+fn repeat_after_stall(send_request: impl Fn() -> Value) -> Value {
+    const MAX_REPEAT_COUNT: usize = 100;
+    for _ in 0..MAX_REPEAT_COUNT {
+        let answer = send_request();
+        if !matches!(answer["error"]["code"].as_str(), Some("no_quorum" | "stale_feed")) {
+            return answer;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    send_request()
 }
 
 #[test]

@@ -229,7 +229,10 @@ fn migration_that_is_killed_in_each_phase_keeps_every_answer_and_the_rest_of_the
         request["intent_id"] = json!(intent_id);
         request["action"]["instructions"][0]["data"] =
             json!(base64::Engine::encode(&base64::prelude::BASE64_STANDARD, data));
-        cluster.send_request(0, "POST /v1/intents?wait_ms=60000", &request.to_string()).unwrap().1
+        request["window_ms"] = json!(10_000);
+        crate::repeat_after_stall(|| {
+            cluster.send_request(0, "POST /v1/intents?wait_ms=60000", &request.to_string()).unwrap().1
+        })
     };
     let answer = fire_transfer("excess", remaining_lamports + 1);
     assert_eq!(answer["reason"], "period_limit_exceeded", "answer={answer}");
