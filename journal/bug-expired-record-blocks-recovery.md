@@ -52,6 +52,9 @@ rounds have 8, and a round with an expired record asks six distant peers in turn
 
 **Fix.** A record for which a call is rejected, or a look-up waits, joins the next round. **Test:** `repair_takes_the_record_that_a_call_needs_first`.
 
+The first version fetched such a record for an inherited hash in every round, but ended its quarantine only when the hash's own turn came. That made the rounds longer, and seed 46000329 failed. A round now resolves every inherited
+hash that it has repaired. **Test:** `repair_ends_the_quarantine_of_the_inherited_hashes_that_calls_need_first`.
+
 ## A landing without an intact record blocked every export
 
 **Found by** an independent tester (a model). Of three executors one was down during a landing, one voter lost its disk, and the other that record. The first trusted the damaged source for the blocks that it had verified, skipped them,

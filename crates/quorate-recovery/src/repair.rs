@@ -61,8 +61,11 @@ pub async fn run_repairs<H: Host, S: CatchUpStream>(
         let requested =
             std::mem::take(&mut *state.requested_keys.lock()).into_iter().filter(|&key| is_quarantined(key));
         hashes.extend(requested.map(H::Driver::hash_key).filter(|hash| !page.contains(hash)));
-        let unresolved = repair_outcomes(host, &connect, hashes).await;
-        let unresolved_count = unresolved.iter().filter(|hash| page.contains(hash)).count();
+        let mut inherited = Vec::from_iter(hashes.iter().copied().filter(|&hash| state.has_inherited_hash(|| hash)));
+        let unresolved = BTreeSet::from_iter(repair_outcomes(host, &connect, hashes).await);
+        inherited.retain(|hash| !unresolved.contains(hash));
+        resolve_stored_damage(host, inherited).await;
+        let unresolved_count = unresolved.intersection(&page).count();
         first_index = if is_last_round { 0 } else { first_index + unresolved_count };
         let keys = std::mem::take(&mut *state.blocked_lookups.lock());
         for key in keys {

@@ -476,3 +476,16 @@ fn repair_takes_the_record_that_a_call_needs_first() {
     assert!(world.count_damaged_outcomes() > 200);
     finish_run(&mut world);
 }
+
+/// A round of the simulator's repair has 8 inherited hashes, so all 300 would take over 3.7 s.
+#[test]
+fn repair_ends_the_quarantine_of_the_inherited_hashes_that_calls_need_first() {
+    let (mut world, triggers) = inherit_unlogged_hashes(true);
+    let to_query = |trigger: &Trigger| Trigger { executors: Some(to_set(&[B])), is_query: true, ..*trigger };
+    let calls = Vec::from_iter(triggers.iter().map(|trigger| world.fire_trigger(&to_query(trigger))));
+    world.run_for(SECOND);
+    assert!(calls.iter().all(|&call| world.get_result(call).is_none()));
+    world.undo_all_faults();
+    assert!(world.wait_until(3 * SECOND, |world| calls.iter().all(|&call| world.get_result(call).is_some())));
+    finish_run(&mut world);
+}
