@@ -63,3 +63,10 @@ and inherited the hash. No peer had a replica, so the hash held its checkpoint f
 **Fix.** If an inherited hash is left 2 s after the start, a background task reads the skipped blocks, from the disk's own verified one on. The peers then repair their records from that replica.
 **Rejected:** not skipping the blocks would delay every start beside a damaged source, and each later one if the hash is a refusal's.
 **Limit:** a refusal has no block, and an empty disk has no bound for the search. **Test:** `landing_without_an_intact_record_is_restored_from_its_block`.
+
+## A landing with an inherited hash stayed provisional
+
+**Found by** an independent tester (a model). While a hash is inherited, `merge_outcomes` took every replica of its key for a repair, which changes no intact record. If the store had a provisional outcome by then, the audit's final one was
+discarded without an error, and the audit took the landing out of its queue. `status` then showed no provisional landing, until a restart.
+
+**Fix.** A repair also merges its replicas into the stored outcomes. **Test:** `audit_completes_a_landing_whose_hash_is_still_inherited`.

@@ -65,7 +65,7 @@ impl<D: Driver> Node<D> {
     }
 
     async fn store_inherited_landing(&self, block: BlockTime, landing: Landing) {
-        // The repair of a quarantined key does not fail.
+        // An error only leaves the record provisional, and the audit then completes it.
         _ = merge_outcomes(self, self.cluster.get_own_index(), vec![landing.to_outcome(block)]).await;
     }
 

@@ -46,7 +46,7 @@ pub async fn run_repairs<H: Host, S: CatchUpStream>(
         driver.sleep(REPAIR_INTERVAL_US).await;
         let logged = Vec::from_iter(logged_outcomes.extract_if(.., |outcome| driver.is_quarantined(outcome.key)));
         if !logged.is_empty() {
-            // The repair of a quarantined record does not fail.
+            // An error only leaves the record provisional, and the audit then completes it.
             _ = merge_outcomes(host, host.get_cluster().get_own_index(), logged).await;
         }
         // Each round continues after the records that the previous one could not resolve.

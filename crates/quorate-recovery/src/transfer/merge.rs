@@ -23,7 +23,7 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
         driver.is_quarantined(replica.key) || state.has_inherited_hash(|| H::Driver::hash_key(replica.key))
     }));
     if !damaged.is_empty() {
-        repair_outcomes(host, damaged).await;
+        repair_outcomes(host, damaged).await?;
     }
     let added_count = add_outcomes(host, sender, &replicas).await?;
     if added_count < replicas.len() {
@@ -33,11 +33,13 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
 }
 
 /// The shards wait for their look-ups of these keys, so the outcomes bypass them.
-async fn repair_outcomes(host: &impl Host, mut outcomes: Vec<Outcome>) {
+async fn repair_outcomes(host: &impl Host, mut outcomes: Vec<Outcome>) -> io::Result<()> {
     restore_own_votes(host, &mut outcomes).await;
     host.get_driver().repair_outcomes(&outcomes, &[]).await;
     host.get_driver().sync_store().await;
     host.get_recovery_state().repaired_keys.lock().extend(iter_provisional_keys(&outcomes));
+    // The store may already have a provisional outcome for an inherited hash, which the repair leaves as it is.
+    complete_outcomes(host, outcomes).await
 }
 
 /// Adds those of `replicas` whose keys are unknown, and returns their number.

@@ -489,3 +489,26 @@ fn repair_ends_the_quarantine_of_the_inherited_hashes_that_calls_need_first() {
     assert!(world.wait_until(3 * SECOND, |world| calls.iter().all(|&call| world.get_result(call).is_some())));
     finish_run(&mut world);
 }
+
+/// B inherits the hashes from A, and gets provisional replicas from C and D. E supplies the requests before the repair has
+/// resolved all hashes.
+#[test]
+fn audit_completes_a_landing_whose_hash_is_still_inherited() {
+    let mut world = start_world(create_settings());
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([C, D]));
+    let outcomes = land_intents(&mut world, 600);
+    world.run_for(3 * SECOND);
+    let wipe = world.apply_fault(FaultKind::Wipe.with_targets([B]));
+    let isolation = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    outcomes.iter().for_each(|outcome| world.damage_outcome(A, outcome.key));
+    [partition, wipe].into_iter().for_each(|fault| world.undo_fault(fault));
+    await_activation(&mut world, B);
+    world.undo_fault(isolation);
+    assert!(world.wait_until(3 * TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+    world.run_for(5 * SECOND);
+    for index in ALL {
+        let final_count = world.list_outcomes(index).iter().filter(|outcome| !outcome.is_provisional).count();
+        assert_eq!(final_count, outcomes.len(), "index={index}");
+    }
+    finish_run(&mut world);
+}
