@@ -125,3 +125,12 @@ failures were keys with a common prefix, whose notices of a transmission cannot 
 
 Two waits remain. A provisional landing counts as `reserved`: two tokens can send equal bytes, the ledger does not say which, and an executor cannot know before its peers reply. Units that
 were spent for a version that did not land are dropped only by three peers' reports, because an executor alone cannot tell them from a landing that the retention hides.
+
+## The price of that rule, in 30,000 seeds
+
+Four seeds failed their last probe, all with 503 for an unchecked cap. In three (2027513416, 2027516062, 2027529262) the state was the excused one, but the period ended during the probe's resends,
+whose fixed pin had become stale by then. The probe now first waits 5 s for that state to end, and must then land, which is stricter than the excuse.
+
+**Seed 2027509936 is open,** and has no retention. A power loss meets requests with equal bytes on two pins, so three landings become final without a token or a charge. Their account then has no
+exact sum. Further crashes leave unchecked starts, which only that sum could check, so the cap rejects every request until its period ends. Both rivals had the same token and charge, so keeping the
+values on which all candidates agree would end this case. An upper bound would serve the coverage check in the others. Neither is built. The seed is an expected failure, and has no excuse.

@@ -132,6 +132,8 @@ impl Scenario {
             }
         }
         world.environment.history.ledger.is_unreliable = false;
+        // A short period ends the wait of an unverifiable cap, and the probe must then land.
+        _ = world.wait_until(5 * SECOND, |world| !world.is_cap_unverifiable());
         // Every feed must be current, and slots that arrived with a wrong price too old to be pinned.
         let max_round_trip_us = self.settings.create_cluster(0).max_round_trip_us;
         let get_newest_slot = |world: &World| world.get_history().ledger.get_newest_slot(world.get_time_us());

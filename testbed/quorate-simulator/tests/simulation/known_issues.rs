@@ -2,11 +2,18 @@
 
 use quorate_simulator::load::Figures;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, create_topology};
+use quorate_simulator::{FaultKind, MS, SECOND, Scenario, Settings, Trigger, create_topology};
 
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
 use crate::load::{run_narrow_links, run_overloaded_links, run_timeline};
+
+/// See `cap-changes.md`.
+#[test]
+#[should_panic(expected = "a trigger in the healthy period")]
+fn known_issue_landing_without_a_charge_leaves_a_cap_unchecked() {
+    assert_eq!(Scenario::generate(2_027_509_936).run().violations, []);
+}
 
 /// See `bug-misses-with-a-live-quorum.md`, as for all tests below.
 fn assert_no_avoidable_miss(seeds: &[u64], max_rate: f64) {
