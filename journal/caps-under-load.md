@@ -79,6 +79,25 @@ These are alternating runs of 15af346f at 60,000/s for 5 s, at high priority on 
 The other runs had no miss; that one's cause was not traced. With caps an intent had 0.03 to 0.2 fewer signers and 115 to 190 more bytes between regions. The
 [holes](#holes) grow with the rate, so this rate understates the cascade's cost. Only the liquidations are clearly under the target of 10%.
 
+## The lock and the range sets
+
+Timers in a temporary build put the caps at 21 of the five executors' 125 us of worker time per intent, with the mix of `surge.toml` at 120,000/s on a busy Zen 5 without the batch signer. Without its redundant bots they took 7. The holes
+make a set 2,000 ranges long at the median, and up to 9,500. A third of the time was waiting for the accounts' lock, although that is free for most of the time: a waiter yielded its CPU, and got it back late.
+
+Three changes ran in this order, for three rounds of 5 s on 32 vCPUs without AVX-512. Each row includes those above it. The figures are us per intent in the five executors, for claims, settlements and the peers' pages
+with their waits. The vCPUs that the host withheld are in parentheses.
+
+| Change | 110,000/s | Of that, waits | Missed, % | 160,000/s | Missed, % |
+| --- | --- | --- | --- | --- | --- |
+| None | 17.2 (1.3), 21.4 (5.0), 21.0 (4.6) | 7.8, 13.0, 12.2 | 5.4, 7.5, 7.0 | 12.6 (0), 20.3 (4.9), 15.1 (1.5) | 15, 36, 24 |
+| A waiter spins for 100 us | 11.4 (0.3), 19.2 (8.0), 15.1 (4.6) | 2.6, 8.8, 4.7 | 0, 23.9, 4.8 | 10.1 (0), 12.9 (3.9), 11.7 (1.7) | 15, 32, 26 |
+| A peer's claim enters one set instead of two | 10.8 (0.1), 18.6 (7.5), 13.3 (4.0) | 2.4, 8.4, 3.8 | 0, 20.1, 0 | 11.1 (1.7), 11.5 (3.2), 10.6 (0.9) | 25, 30, 20 |
+| Sorted chunks of 64 ranges instead of a B-tree | **8.3 (0), 11.2 (4.8), 10.2 (2.1)** | 1.4, 2.9, 1.9 | 0, 0, 0 | **10.8 (4.9), 10.1 (3.2), 9.4 (1.0)** | 31, 29, 22 |
+
+The waits include the few outside those three parts. Together the changes save a third to a half of the caps' time, which is 3 to 6% of the workers'. The withheld vCPUs change the misses by more, so **no gain in capacity is shown.**
+
+**Wrong guess:** that the tree's searches, 2.5 us in a profile, were the main cost. A profile does not show a sleeping waiter. On the busy machine the chunks alone gained only in the pages (2.6 to 2.0 us).
+
 ## What remains
 
 - A claim follows the ingress's signature, so its queue is in series with the link. In the simulator's bursts Tokyo's p99 is 179 ms instead of 138. A claim needs only the

@@ -46,9 +46,9 @@ pub struct Allocator {
     issued: RangeSet,
     /// The issued units that were free at the last refresh.
     holes: RangeSet,
-    /// The units that a peer may have reserved or spent.
+    /// The units that a peer may have reserved or spent at the last refresh.
     avoided: RangeSet,
-    /// Those of them that claims and reports have named since the last refresh.
+    /// Those that claims and reports have named since then.
     recent: RangeSet,
     /// The amounts that were requested here in the present and the previous burst interval.
     burst_amounts: [u64; 2],
@@ -69,8 +69,7 @@ fn find_free_units<'a>(maximum: u64, blocked: impl IntoIterator<Item = &'a Range
 impl Allocator {
     /// Keeps claims off `range` until the second refresh from now.
     pub fn avoid_range(&mut self, range: Units) {
-        self.recent.insert(range.clone());
-        self.avoided.insert(range);
+        self.recent.insert(range);
     }
 
     /// Makes the released units available again. `used` are this executor's spent and reserved ones, and `spent_by_peers` the reported ones.
@@ -127,7 +126,8 @@ impl Allocator {
         (run.start, missing_count) = (run.start + taken_count, missing_count - taken_count);
         if missing_count > 0 {
             let taken = RangeSet::from_iter(ranges.iter().cloned());
-            let free = find_free_units(demand.maximum, demand.used.into_iter().chain([&self.avoided, &taken]));
+            let blocked = demand.used.into_iter().chain([&self.avoided, &self.recent, &taken]);
+            let free = find_free_units(demand.maximum, blocked);
             let max_count = demand.max_range_count.saturating_sub(ranges.len());
             if let Some(rest) = start_run(&free, rank, missing_count, max_count, &mut ranges) {
                 run = rest;
@@ -148,7 +148,7 @@ impl Allocator {
     /// Adds up to `max_count` units from the start of `range` to `ranges`, as far as they are free. Returns their number.
     fn take_free_prefix(&self, range: Units, max_count: u64, demand: &Demand, ranges: &mut Allocation) -> u64 {
         let mut prefix = range.start..range.end.min(demand.maximum).min(range.start.saturating_add(max_count));
-        for set in demand.used.into_iter().chain([&self.avoided]) {
+        for set in demand.used.into_iter().chain([&self.avoided, &self.recent]) {
             if set.intersects_range(&prefix) {
                 prefix.end = set.iter_within(prefix.clone()).next().map_or(prefix.end, |blocked| blocked.start);
             }

@@ -22,6 +22,7 @@ mod batches;
 mod comparison;
 mod issuing;
 mod periods;
+mod range_list;
 mod range_set;
 mod records;
 mod reporter;
@@ -51,6 +52,10 @@ pub use self::settlements::Settlements;
 use self::start_check::StartCheck;
 pub use self::sums::{CapUsage, UnsummedLandings};
 
+/// Together about 100 us on AMD EPYC. `journal/caps-under-load.md` has the measurements.
+const LOCK_ATTEMPT_COUNT: usize = 500;
+const PAUSES_PER_LOCK_ATTEMPT: usize = 8;
+
 /// One executor's accounts.
 ///
 /// While the executor is active, only the threads of the shards and the router may lock them. Any other thread can wait tens of
@@ -79,7 +84,14 @@ impl SpendingMeter {
         }
     }
 
+    /// A holder needs some microseconds, and a thread that yields its CPU can lose it for milliseconds. So a waiter spins first.
     pub fn lock_accounts(&self) -> MutexGuard<'_, Accounts> {
+        for _ in 0..LOCK_ATTEMPT_COUNT {
+            if let Some(accounts) = self.accounts.try_lock() {
+                return accounts;
+            }
+            (0..PAUSES_PER_LOCK_ATTEMPT).for_each(|_| std::hint::spin_loop());
+        }
         self.accounts.lock()
     }
 

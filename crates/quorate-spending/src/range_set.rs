@@ -1,9 +1,10 @@
 //! Sets and multisets of units, stored as ranges.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use itertools::Itertools;
+
+use crate::range_list::RangeList;
 
 pub type Units = Range<u64>;
 
@@ -39,8 +40,7 @@ pub fn subtract_ranges(
 /// Adjacent ranges merge, so the consecutive claims of one issuer take one entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RangeSet {
-    /// The end of each range by its start.
-    ends: BTreeMap<u64, u64>,
+    ranges: RangeList,
     unit_count: u64,
 }
 
@@ -51,10 +51,12 @@ impl RangeSet {
             true => Ok(left.start..right.end),
             false => Err((left, right)),
         };
-        let mut unit_count = 0;
-        let ranges = ranges.filter(|range| !range.is_empty()).coalesce(merge);
-        let ends = ranges.inspect(|range| unit_count += count_units(range)).map(|range| (range.start, range.end));
-        Self { ends: ends.collect(), unit_count }
+        let mut set = Self::default();
+        for range in ranges.filter(|range| !range.is_empty()).coalesce(merge) {
+            set.unit_count += count_units(&range);
+            set.ranges.push_range(range);
+        }
+        set
     }
 
     pub fn is_empty(&self) -> bool {
@@ -66,61 +68,60 @@ impl RangeSet {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Units> {
-        self.ends.iter().map(|(&start, &end)| start..end)
+        self.ranges.iter_from(0)
     }
 
     /// Returns the intersection with `window`.
     pub fn iter_within(&self, window: Units) -> impl Iterator<Item = Units> {
-        let first = self.ends.range(..window.start).next_back();
-        let ranges = first.into_iter().chain(self.ends.range(window.start..window.end.max(window.start)));
-        ranges.map(move |(&start, &end)| start.max(window.start)..end.min(window.end)).filter(|range| !range.is_empty())
+        let ranges = self.ranges.iter_from(window.start.saturating_add(1));
+        let parts = ranges.map(move |range| range.start.max(window.start)..range.end.min(window.end));
+        parts.take_while(|part| !part.is_empty())
     }
 
     pub fn intersects_range(&self, range: &Units) -> bool {
-        !range.is_empty() && self.ends.range(..range.end).next_back().is_some_and(|(_, &end)| end > range.start)
+        !range.is_empty() && self.ranges.find_range(range.start + 1).is_some_and(|(_, other)| other.start < range.end)
     }
 
-    pub fn insert(&mut self, Range { start, mut end }: Units) {
-        if start >= end {
+    pub fn insert(&mut self, mut range: Units) {
+        if range.is_empty() {
             return;
         }
-        loop {
-            match self.ends.range_mut(..=end).next_back() {
-                Some((&other_start, other_end)) if other_start <= start && *other_end >= start => {
-                    self.unit_count += end.saturating_sub(*other_end);
-                    *other_end = end.max(*other_end);
-                    return;
-                }
-                Some((&other_start, &mut other_end)) if other_start > start => {
-                    self.ends.remove(&other_start);
-                    self.unit_count -= other_end - other_start;
-                    end = end.max(other_end);
-                }
-                _ => {
-                    self.ends.insert(start, end);
-                    self.unit_count += end - start;
-                    return;
-                }
+        while let Some((position, other)) = self.ranges.find_range(range.start) {
+            if other.start > range.end {
+                self.unit_count += count_units(&range);
+                return self.ranges.insert_range(position, range);
             }
+            let union = other.start.min(range.start)..other.end.max(range.end);
+            let reaches_next = |(_, next): (_, Units)| next.start <= range.end;
+            if other.end >= range.end || !self.ranges.find_range(other.end + 1).is_some_and(reaches_next) {
+                self.unit_count += count_units(&union) - count_units(&other);
+                return self.ranges.replace_range(position, union);
+            }
+            self.unit_count -= count_units(&other);
+            self.ranges.remove_range(position);
+            range = union;
         }
+        self.unit_count += count_units(&range);
+        self.ranges.push_range(range);
     }
 
-    pub fn remove(&mut self, Range { start, end }: Units) {
+    pub fn remove(&mut self, Range { mut start, end }: Units) {
         while start < end
-            && let Some((&other_start, other_end)) = self.ends.range_mut(..end).next_back()
-            && *other_end > start
+            && let Some((position, other)) = self.ranges.find_range(start + 1)
+            && other.start < end
         {
-            let previous_end = std::mem::replace(other_end, start);
-            self.unit_count -= previous_end.min(end) - other_start.max(start);
-            if other_start >= start {
-                self.ends.remove(&other_start);
+            self.unit_count -= other.end.min(end) - other.start.max(start);
+            let (before, after) = (other.start..start, end..other.end);
+            match (before.is_empty(), after.is_empty()) {
+                (true, true) => self.ranges.remove_range(position),
+                (true, false) => self.ranges.replace_range(position, after),
+                (false, true) => self.ranges.replace_range(position, before),
+                (false, false) => {
+                    self.ranges.replace_range(position, after);
+                    self.ranges.insert_range(position, before);
+                }
             }
-            if previous_end > end {
-                self.ends.insert(end, previous_end);
-            }
-            if other_start <= start {
-                return;
-            }
+            start = other.end;
         }
     }
 
@@ -220,9 +221,14 @@ mod tests {
         ranges.into_iter().flatten().fold(0, |bits, unit| bits | 1 << unit)
     }
 
+    /// Short ranges leave many holes, and so fill several chunks.
+    fn generate_change() -> impl Strategy<Value = (bool, Units)> {
+        (any::<bool>(), prop_oneof![1 => generate_range(), 4 => (0..63_u64).prop_map(|start| start..start + 1)])
+    }
+
     proptest! {
         #[test]
-        fn set_equals_a_bitmap(changes in vec((any::<bool>(), generate_range()), 0..40), window in generate_range()) {
+        fn set_equals_a_bitmap(changes in vec(generate_change(), 0..120), window in generate_range()) {
             let (mut set, mut bits, window_bits) = (RangeSet::default(), 0, to_bits([window.clone()]));
             for (is_insert, range) in changes {
                 bits = if is_insert { bits | to_bits([range.clone()]) } else { bits & !to_bits([range.clone()]) };
