@@ -134,3 +134,4 @@ whose fixed pin had become stale by then. The probe now first waits 5 s for that
 **Seed 2027509936 is open,** and has no retention. A power loss meets requests with equal bytes on two pins, so three landings become final without a token or a charge. Their account then has no
 exact sum. Further crashes leave unchecked starts, which only that sum could check, so the cap rejects every request until its period ends. Both rivals had the same token and charge, so keeping the
 values on which all candidates agree would end this case. An upper bound would serve the coverage check in the others. Neither is built. The seed is an expected failure, and has no excuse.
+An independent reviewer (a model) found the same by reading, with fewer faults: one such landing or a foreign one, and later in its period a restart of all five in which three start well before the others.

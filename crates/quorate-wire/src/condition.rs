@@ -63,7 +63,7 @@ define_conditions! {
     DamagedOutcomes, None, "damaged_outcomes", "Stored outcomes are damaged, and no peer has supplied their copies yet.";
     SharedLedgerNode, None, "shared_ledger_node", "A quorum has one Solana node as its own, which could make it refuse a landed intent.";
     CapSpent, NoVote, "cap_spent", "The fee limits of the cluster, or of every token that may submit, leave less than one fee.";
-    CapUnchecked, NoVote, "cap_unchecked", "It has started beside too few peers to know what a cap has left, so it reserves nothing until a further executor starts or the period ends. After the loss of three disks, only the end of the period may help.";
+    CapUnchecked, NoVote, "cap_unchecked", "It has started beside too few peers to know what a cap has left, so it reserves nothing until a further executor starts or the period ends. After the loss of three disks, or if a landing of the period has no known amount, only the end of the period or removing the cap may help.";
     StrategyDisabled, None, "strategy_disabled", "16 calls of a custom strategy's version have not returned, so the executor builds no intent of it until a restart.";
 }
 
