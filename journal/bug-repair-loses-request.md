@@ -57,10 +57,15 @@ Seed 2027373340 showed the same kind without a damaged record. Two requests had 
 start copies no votes, so the only vote left was for the rival, and every executor took the rival's pin. With two tokens it would have been the wrong token. The attribution had assumed that a quorum without any known vote needs three lost
 disks at a time.
 
-**Fix.** A provisional outcome has `has_rival` once an executor has seen two requests with its bytes, in its log or in a replica. With that flag, the token stays null if any quorum has neither a witness nor a known vote in the last round.
+**Fix.** A provisional outcome has `has_rival` once an executor has seen two requests with its bytes, in its log or in a replica. With that flag, the landing gets `has_lost_request` if any quorum has neither a witness nor a known vote.
 Dropping the assumption without the flag would lose the token whenever the voters are replaced in turn, also where no other request exists.
 
-**Cost.** The token is now also null if equal requests have collided, one executor has voted in a later round, and three others have restarted before the landing was stored. Their disks look like ones that were rolled back between the rounds.
+**What failed.** The first version counted only the votes of the last round as known, and left the token null without `has_lost_request`. That also applied after a plain power loss, if one executor had voted in a later round. Worse, a
+later vote replaces the earlier ones in the replicas, so one executor could still see a certificate or a lower pin that another no longer saw. Their exports then differed (seeds 2027512124, 2027517524 and 2027525360). An outcome now keeps
+the `earlier_voters` whose votes were replaced, so the rule needs the loss of every voter's disk. The pin and the label of an ambiguous landing come from the last round alone.
+
+**Not covered.** If all voters lose their disks in turn before the block is final, and one of them is rolled back to between its votes of two rounds, its earlier vote counts as known. The landing can then get a rival's token. That disk looks like
+an intact one after a power loss, so the only safe verdict would be the first version's, with `has_lost_request`, after every such power loss. No seed has shown it.
 
 **Test:** `landing_whose_voters_lose_their_disks_in_turn_does_not_get_the_token_of_a_rival`, with the mutation `lost-quorum-ignored`.
 

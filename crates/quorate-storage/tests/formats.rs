@@ -37,6 +37,7 @@ fn every_field_of_an_outcome_round_trips() {
     let mut repaired = Outcome { is_provisional: true, ..outcome.clone() };
     repaired.details.unknown_voters = quorate_types::ExecutorSet(0b101);
     repaired.details.has_rival = true;
+    repaired.details.earlier_voters = quorate_types::ExecutorSet(0b10);
     for outcome in [outcome, refusal, repaired] {
         assert_eq!(decode_record(&encode_record(&outcome, 9), 9), Some(outcome));
     }

@@ -57,6 +57,8 @@ pub struct OutcomeDetails {
     pub unknown_voters: ExecutorSet,
     /// Another request has the bytes of this provisional landing too.
     pub has_rival: bool,
+    /// The executors whose votes on this provisional landing a vote of a later round has replaced.
+    pub earlier_voters: ExecutorSet,
 }
 
 /// The last vote of one executor on an intent. Those of several show which request can have had a certificate.
@@ -151,6 +153,12 @@ impl Outcome {
             && (self.details.has_rival || other.details.has_rival || are_both_known && !self.has_same_request(other));
         let has_new_rival = std::mem::replace(&mut self.details.has_rival, has_rival) != has_rival;
         let is_replaced = self.is_provisional && other.get_request_rank() > self.get_request_rank();
+        let replaced_voter = self.details.vote.filter(|_| is_replaced).map(|vote| usize::from(vote.voter));
+        let earlier_voters = match self.is_provisional && other.is_provisional {
+            true => self.details.earlier_voters | other.details.earlier_voters | ExecutorSet::from_iter(replaced_voter),
+            false => ExecutorSet::EMPTY,
+        };
+        let has_new_voter = std::mem::replace(&mut self.details.earlier_voters, earlier_voters) != earlier_voters;
         if is_replaced && !(other.is_provisional && self.has_same_request(other)) {
             self.clear_request();
             self.pinned_slot = other.pinned_slot.or(self.pinned_slot);
@@ -180,6 +188,7 @@ impl Outcome {
             || has_new_action
             || has_new_request
             || has_new_rival
+            || has_new_voter
             || details.unknown_voters != old_unknown_voters)
             | fill_field(&mut self.voters, &other.voters)
             | fill_field(&mut details.fee_payer, &other_details.fee_payer)

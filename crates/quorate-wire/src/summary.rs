@@ -52,6 +52,11 @@ impl RequestSummary {
         own.details.has_rival = requests.iter().any(|other| other.is_rival_of(request));
         // A copy of a peer's vote must not hide this executor's vote in the same round.
         outcome.details.vote.take_if(|copied| request.vote.is_some_and(|vote| vote.round == copied.round));
+        if let Some(vote) =
+            request.vote.filter(|vote| outcome.details.vote.is_some_and(|later| later.round > vote.round))
+        {
+            own.details.earlier_voters.insert(vote.voter.into());
+        }
         outcome.merge(&own);
     }
 }

@@ -1,9 +1,7 @@
 //! Finds the certified request of a landing from the last votes in its provisional replicas.
 //!
 //! Requests of two tokens or labels can have equal bytes. Every vote after a certificate's round is for its request, and at
-//! least one of its voters has an intact disk, unless they have lost their disks in turn. Each of those starts has copied the
-//! request, but not the votes. So a certified request is among those of the last round that any replica shows, or is a known
-//! rival for which a quorum can have lost its votes.
+//! least one of its voters has an intact disk. So a certified request is among those of the last round that any replica shows.
 
 use quorate_rules::Quorums;
 use quorate_types::{ExecutorSet, LastVote, Outcome, RequestMetadata};
@@ -18,13 +16,11 @@ pub(super) enum Attribution<'a> {
     Ambiguous,
 }
 
-/// The replicas of `witnesses` show every vote that those executors have cast in the last round. `has_rival` says whether
-/// several requests are known to have the landing's bytes.
+/// The replicas of `witnesses` show every vote that those executors have cast in the last round.
 pub(super) fn attribute_landing<'a>(
     quorums: &Quorums,
     replicas: &'a [Outcome],
     witnesses: ExecutorSet,
-    has_rival: bool,
 ) -> Attribution<'a> {
     let get_round = |replica: &Outcome| replica.details.vote.map(|vote| vote.round);
     let last_round = replicas.iter().map(get_round).max().flatten();
@@ -49,9 +45,7 @@ pub(super) fn attribute_landing<'a>(
             return Attribution::Certified(candidate, voters);
         }
     }
-    if has_rival && quorums.iter().any(|quorum| (quorum & (witnesses | known_voters)).is_empty()) {
-        return Attribution::Ambiguous;
-    }
+    // A quorum without a known vote would need more than a minority of lost disks.
     let is_viable = |candidate: &&'a Outcome| {
         list_viable_quorums(candidate).any(|quorum| votes.is_empty() || !(quorum & known_voters).is_empty())
     };

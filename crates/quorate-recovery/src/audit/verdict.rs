@@ -5,9 +5,12 @@
 //!
 //! A repair can replace the record of that one voter. A landing with [unknown voters](OutcomeDetails::unknown_voters) is
 //! therefore foreign only if every quorum has a *witness*: an executor that has run since the pin, and still has its record.
+//!
+//! All voters can also lose their disks in turn before the block is final. Each of those starts copies the request, but no
+//! vote. The votes that remain then cannot decide between rival requests.
 
 use quorate_rules::Quorums;
-use quorate_types::{ExecutorSet, Outcome, OutcomeDetails, Slot};
+use quorate_types::{ExecutorSet, Outcome, OutcomeDetails, RequestMetadata, Slot};
 
 use super::attribution::{Attribution, attribute_landing, find_common_metadata};
 
@@ -78,10 +81,13 @@ impl VerdictRules<'_> {
         let is_final_elsewhere = !std::mem::replace(&mut outcome.is_provisional, false);
         let unknown_voters = std::mem::take(&mut outcome.details.unknown_voters);
         let has_rival = std::mem::take(&mut outcome.details.has_rival);
+        let earlier_voters = std::mem::take(&mut outcome.details.earlier_voters);
         let find_witnesses = |pin| find_witnesses(pin) - unknown_voters;
-        let may_have_lost_certificate = |witnesses: ExecutorSet| {
-            !unknown_voters.is_empty() && self.quorums.iter().any(|quorum| (quorum & witnesses).is_empty())
-        };
+        let find_quorum_without =
+            |executors: ExecutorSet| self.quorums.iter().find(|&quorum| (quorum & executors).is_empty());
+        let may_have_lost_certificate =
+            |witnesses| !unknown_voters.is_empty() && find_quorum_without(witnesses).is_some();
+        let earliest_pin = outcome.slot.saturating_sub(self.lifetime_slots);
         let dropped_count = evidence.iter().filter(|evidence| matches!(evidence, Evidence::Dropped)).count();
         // An executor that has not finished the intent may be a voter.
         let are_all_settled =
@@ -95,7 +101,7 @@ impl VerdictRules<'_> {
             if replicas.len() < self.quorums.get_size() || dropped_count > 0 {
                 return Verdict::Provisional(stored.clone());
             }
-            if may_have_lost_certificate(find_witnesses(outcome.slot.saturating_sub(self.lifetime_slots))) {
+            if may_have_lost_certificate(find_witnesses(earliest_pin)) {
                 outcome.details.unknown_voters = unknown_voters;
                 return if are_all_settled {
                     Verdict::LostRequest(outcome)
@@ -113,9 +119,20 @@ impl VerdictRules<'_> {
             return Verdict::Final(outcome);
         }
         let is_complete = replicas.len() + dropped_count > self.peer_count;
+        let voters = replicas.iter().filter_map(|replica| Some(usize::from(replica.details.vote?.voter)));
+        let known_voters = earlier_voters | ExecutorSet::from_iter(voters);
+        // A later vote replaces the earlier ones in time, so only the last round gives every executor the same verdict.
+        let get_round = |replica: &Outcome| replica.details.vote.map(|vote| vote.round);
+        let last_round = replicas.iter().map(get_round).max().flatten();
+        let replicas = Vec::from_iter(replicas.into_iter().filter(|replica| get_round(replica) == last_round));
         let lowest_pin = replicas.iter().filter_map(|replica| replica.pinned_slot).min();
         let witnesses = lowest_pin.map_or(ExecutorSet::EMPTY, find_witnesses);
-        let (request, pinned_slot) = match attribute_landing(self.quorums, &replicas, witnesses, has_rival) {
+        let lost_voters = match find_quorum_without(known_voters | find_witnesses(earliest_pin)) {
+            Some(quorum) if has_rival => quorum,
+            _ if may_have_lost_certificate(witnesses) => unknown_voters,
+            _ => ExecutorSet::EMPTY,
+        };
+        let (request, pinned_slot) = match attribute_landing(self.quorums, &replicas, witnesses) {
             // An executor has seen the certificate, but has not built the request.
             _ if !outcome.voters.is_empty() && (is_complete || outcome.details.charge.is_some()) => {
                 (outcome.details.clone(), outcome.pinned_slot)
@@ -126,16 +143,20 @@ impl VerdictRules<'_> {
             }
             _ if !is_complete => {
                 (outcome.details.unknown_voters, outcome.details.has_rival) = (unknown_voters, has_rival);
+                outcome.details.earlier_voters = earlier_voters;
                 return Verdict::Provisional(Outcome { is_provisional: true, ..outcome });
             }
-            Attribution::Unrivaled(replica) if dropped_count == 0 && !may_have_lost_certificate(witnesses) => {
+            Attribution::Unrivaled(replica) if dropped_count == 0 && lost_voters.is_empty() => {
                 (replica.details.clone(), replica.pinned_slot)
             }
             Attribution::Unrivaled(_) | Attribution::Ambiguous => {
-                if may_have_lost_certificate(witnesses) {
-                    outcome.details.unknown_voters = unknown_voters;
+                outcome.details.unknown_voters = lost_voters;
+                let mut metadata = find_common_metadata(&replicas);
+                // No replica may show the label of the certified request.
+                if let Some(intent_id) = metadata.get_intent_id().filter(|_| has_rival && !lost_voters.is_empty()) {
+                    metadata = RequestMetadata::new(intent_id, None, None);
                 }
-                (OutcomeDetails { metadata: find_common_metadata(&replicas), ..OutcomeDetails::default() }, lowest_pin)
+                (OutcomeDetails { metadata, ..OutcomeDetails::default() }, lowest_pin)
             }
         };
         let OutcomeDetails { token, metadata, charge, .. } = request;
@@ -147,7 +168,7 @@ impl VerdictRules<'_> {
 
 #[cfg(test)]
 mod tests {
-    use quorate_types::{ActionHash, BlockTime, IntentKey, LastVote, RequestMetadata, Signature, TokenId};
+    use quorate_types::{ActionHash, BlockTime, IntentKey, LastVote, Signature, TokenId};
 
     use super::*;
 
@@ -244,6 +265,18 @@ mod tests {
     }
 
     #[test]
+    fn voters_stay_known_after_a_later_vote_has_replaced_theirs() {
+        let mut outcomes = Vec::from_iter("xxYbb".chars().enumerate().map(create_outcome));
+        let (later, quorums) = (outcomes[2].clone(), Quorums::new(5));
+        outcomes.iter_mut().for_each(|outcome| _ = outcome.merge(&later));
+        let evidence = Vec::from_iter(outcomes[1..].iter().map(Evidence::Replica));
+        let rules = VerdictRules { quorums: &quorums, peer_count: 4, lifetime_slots: 0 };
+        let verdict = rules.decide_verdict(&outcomes[0], &evidence, |_| ExecutorSet::EMPTY, &mut None, 0);
+        let Verdict::Final(decided) = verdict else { panic!("verdict={verdict:?}") };
+        assert_eq!((decided.details.token, decided.details.earlier_voters), (later.details.token, ExecutorSet::EMPTY));
+    }
+
+    #[test]
     fn every_executor_takes_the_pin_of_the_certified_request_if_equal_bytes_have_two_pins() {
         let mut outcomes = Vec::from_iter("xxxxb".chars().enumerate().map(create_outcome));
         outcomes[0].pinned_slot = Some(0);
@@ -269,9 +302,8 @@ mod tests {
             ("xyyyb", "y"),
             ("xxxss", "x"),
             ("xxxyc", "c"),
-            ("xxYww", "y"),
-            ("xxYbb", "null"),
-            ("xybbb", "null"),
+            ("xxYbb", "y"),
+            ("xybbb", "lost"),
             ("xbbbb", "x"),
             ("xxqqb", "x"),
             ("ppyyb", "y"),

@@ -7,7 +7,7 @@
 //! Zero stands for an empty field. A fee or a lead that does not fit is stored as empty.
 //!
 //! The request data is the Postcard encoding of the pinned slot, the action hash, the token, the metadata, the charge and the
-//! vote. One byte with the unknown voters follows if there are any.
+//! vote. One byte each with the unknown and the earlier voters follows if there are any.
 
 use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
@@ -66,14 +66,14 @@ pub(super) fn encode_fields(outcome: &Outcome) -> Fields {
 
 /// Writes the request data of `outcome` to the start of `output`, and returns its length.
 pub(super) fn encode_request_data(outcome: &Outcome, output: &mut [u8]) -> usize {
-    let OutcomeDetails { token, metadata, charge, vote, unknown_voters, .. } = &outcome.details;
+    let OutcomeDetails { token, metadata, charge, vote, unknown_voters, earlier_voters, .. } = &outcome.details;
     let value = (outcome.pinned_slot, outcome.action_hash, token, metadata, charge, vote);
     let length = postcard::to_slice(&value, output).expect("the request data of an outcome is under 64 KiB").len();
-    if unknown_voters.is_empty() {
+    if unknown_voters.is_empty() && earlier_voters.is_empty() {
         return length;
     }
-    output[length] = unknown_voters.0;
-    length + 1
+    output[length..length + 2].copy_from_slice(&[unknown_voters.0, earlier_voters.0]);
+    length + 2
 }
 
 #[inline]
@@ -84,7 +84,7 @@ pub(super) fn compute_short_checksum(content: &[u8], seed: u64) -> u32 {
 pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Outcome, DecodeError> {
     let ((pinned_slot, action_hash, token, metadata, charge, vote), rest) = postcard::take_from_bytes(request_data)
         .map_err(|_| DecodeError::OutOfRange { field: "request data", value: request_data.len() as u64 })?;
-    let unknown_voters = rest.first().copied().map_or(ExecutorSet::EMPTY, ExecutorSet);
+    let [unknown_voters, earlier_voters] = [0, 1].map(|index| ExecutorSet(rest.get(index).copied().unwrap_or(0)));
     let (mut input, mut key, mut signature, mut error) = (&fields[..], IntentKey([0; 16]), Signature([0; 64]), [0; 6]);
     input.copy_to_slice(&mut key.0);
     input.copy_to_slice(&mut signature.0);
@@ -123,6 +123,7 @@ pub(super) fn decode_outcome(fields: &Fields, request_data: &[u8]) -> Result<Out
             vote,
             unknown_voters,
             has_rival: flags & RIVAL_FLAG != 0,
+            earlier_voters,
         },
     })
 }

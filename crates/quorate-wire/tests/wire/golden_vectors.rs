@@ -70,6 +70,7 @@ fn create_outcome() -> Outcome {
             vote: None,
             unknown_voters: ExecutorSet::EMPTY,
             has_rival: false,
+            earlier_voters: ExecutorSet::EMPTY,
         },
         is_provisional: false,
     }
