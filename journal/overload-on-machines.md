@@ -79,3 +79,54 @@ The simulator shows the same cycle. These are seconds 1 to 4 at a scale of 0.1, 
 - **No outage during any overload.** An outage's first expiries begin an overload themselves, so it rejected 99% of the outage's triggers.
 - **Open: a saturated gateway.** Triggers then expire before a shard sees them, and no executor has a backlog. With two slow disks and 330,000/s, the simulator lands 2% and refuses 90%, with either rule.
   The new rule gets there sooner, because bots repeat rejected calls: at 250,000/s it landed 2,049 to 3,024, against 6,131 to 7,445. At 170,000/s it landed 4 to 9% more, and at 100,000/s 9 to 14% less.
+
+## The final rule
+
+Sets 3 to 5 have `--mtu-bytes=9000` at the receivers wherever the transport has 9,000. *Steal* is the most vCPUs of 8 that the host took from one executor, and then from the ledger.
+Set 3 ran the first version of the rule, set 4 the final one, and set 5 is 4370c7b9 with switches. *Measured* marks runs that used the measured round trip in a severe overload, instead of the base. These are all runs.
+
+| Set | Groups | MTU | Offered | Landed per second | Rejected | Admitted, and missed | `window_passed` | CPU per intent, us | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 4 | 9,000 | 500,000 | 399,000 | 931,690 | 63,067 | 18,828 | | 3.2; 1.0 |
+| 3 | 4 | 9,000 | 500,000 | 499,000 | 7,171 | 4,969 | 2,717 | 31.4, 23.3, 27.1, 31.7 | 3.5; 0.2 |
+| 4 | 1 | 9,000 | 125,000 | 116,000 | 72,544 | 13,928 | 3,455 | | 3.9; 1.0 |
+| 4 | 1 | 9,000 | 180,000 | 115,000 | 628,425 | 17,942 | 5,126 | | 3.2; 2.9 |
+| 4 | 1 | 9,000 | 180,000 | 68,000 | 1,093,314 | 19,928 | 4,426 | | 4.3; 3.5 |
+| 4 | 1 | 9,000 | 180,000 | **32,000** | 1,201,231 | 21,367 | 257,054 | | 4.5; 0.0 |
+| 4 | 1 | 9,000 | 250,000 | 178,000 | 719,191 | 1,407 | 156 | | 3.0; 2.2 |
+| 4 | 1 | 9,000 | 250,000 | **28,000** | 2,006,688 | 5,516 | 214,254 | | 4.8; 3.4 |
+| 4 | 1 | 9,000 | 250,000 | 176,000 | 664,271 | 11,369 | 65,166 | | 4.5; 0.1 |
+| 4 | 1 | 1,400 | 250,000 | 109,000 | 930,782 | 13,953 | 464,627 | | 4.0; 1.8 |
+| 5, measured | 4 | 9,000 | 500,000 | 331,000 | 1,220,453 | 469,448 | 328 | | 2.1; 2.6 |
+| 5, measured | 4 | 9,000 | 500,000 | 433,000 | 614,915 | 60,989 | 0 | | 4.3; 1.3 |
+| 5, measured | 4 | 9,000 | 500,000 | all but 7 | 0 | 7 | 0 | 26.1, 33.0, 27.0, 22.7 | 2.5; 0.3 |
+| 5, measured | 1 | 9,000 | 125,000 | all | 0 | 0 | 0 | 26.7 | 4.6; 0.8 |
+| 5, old admission | 1 | 1,400 | 250,000 | 89,000 | 838,704 | 131,025 | 637,321 | | 3.2; 0.3 |
+| 5, measured | 1 | 1,400 | 250,000 | 184,000 | 589,050 | 14,946 | 61,506 | | 1.9; 0.8 |
+| 5 | 1 | 1,400 | 250,000 | 207,000 | 423,690 | 4,675 | 2,883 | | 0.8; 0.3 |
+| 5 | 1 | 9,000 | 180,000 | all | 0 | 0 | 0 | 23.5 | 1.5; 0.1 |
+| 5 | 1 | 9,000 | 250,000 | 239,000 | 111,731 | 234 | 348 | 18.7 | 1.0; 0.5 |
+| 5 | 1 | 9,000 | 250,000 | 248,000 | 14,966 | 2,829 | 0 | 18.9 | 0.7; 0.6 |
+
+- **Steal differs between consecutive runs by more than any variant does,** so the three runs at 1,400 in set 5 favor the final rule but do not prove it: the old admission had the most steal.
+- **Set 4's two worst runs** had three or four executors that each lost a third to 60% of their CPUs, and rejections took much of the rest. We suspected the base round trip, because a stall is no queue that rejections shorten.
+  With simulated pauses of 20 and 50 ms, dropping it landed up to 14% more, and on narrow links 8% less. It stayed, because set 5 did not confirm a harm. The old admission was not run on set 4.
+- **Four groups are limited by the hosts.** In set 3's second run, the groups whose worst executor lost 1.7, 2.6, 3.1 and 3.5 vCPUs missed 3, 320, 4,400 and 10,201. In set 5 all groups missed alike, and in the order of
+  the ledger's steal: its one committing thread is 50 to 70% busy at this rate. The ledger's tunnel is now 48% busy, against 87% with small packets.
+- **CPU time per intent** on the machines of `g0` was 26.7 us alone and 26.1 among four groups. The other groups' machines were not run alone.
+- **Late arrivals** now total 20,295 in 22 runs, and every one had reached its executor's receiver at least 9 ms before its deadline. Up to 159 of a run landed late.
+
+## Faults
+
+Four runs of `peak.toml` for 50 s on set 4, with the default MTU and 2,002,678 intents each. The checker had the faults' times, and found no violation, late arrival or pending intent.
+The hosts took up to 3 vCPUs from an executor, so even before the first fault the worst second's p99 was 75 to 178 / 73 to 132 / 145 to 203 ms.
+
+| Fault | Missed in each run | Worst second's p99 in any run and region | Ready again after |
+| --- | --- | --- | --- |
+| us-east-1 loses power for 3 s | 0, 0, 4, 0 | 255 ms | 6.5, 5.5, 7.5 and 2.8 s |
+| us-east-2 is paused for 3 s | 0, 0, 0, 0 | 283 ms | |
+| eu-central's executors are cut from the others for 3 s | 86, 330, 75, 32 | Over the window, in Tokyo | |
+| All lose power, for 3 to 7 s; three runs | Nearly all, until the load ended 6 s after the power's return | | 2.6 to 8.6 s, of three executors |
+
+**Open: starts are slower than on one machine,** where they take 1.5 to 2.4 s. A copy between regions took 1 to 7.7 s, even with a few thousand entries, and a change of the in-sync set ended copies after up to 4 s.
+Whether the tunnel, the pacing or a starved background thread slows the copies was not traced.
