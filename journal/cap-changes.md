@@ -39,8 +39,7 @@ We also considered returning any surplus of spent units over the exact sum, whic
 later coverage check. Dropping it needs agreement on the units, because an executor adopts again what three peers have. Neither was built.
 
 So faults still block units. In 48 trials on real processes, an independent tester's (a model's) script filled caps of 1,000 or 1,300 with one to three copies of each id under kills, rollbacks and wipes.
-None exceeded its cap, and 30 blocked 1 to 259 units, 1,611 in all. The likely cause, by reading: a start restores every source's claims without their tally and spends them all, so two starts make a
-quorum of any losing claim's holder.
+None exceeded its cap, and 30 blocked 1 to 259 units, 1,611 in all. [The causes](bug-losing-claims-block-a-cap.md#with-restarts) were traced later, and one is fixed.
 
 ## A change of `period_s`
 
@@ -133,5 +132,6 @@ whose fixed pin had become stale by then. The probe now first waits 5 s for that
 
 **Seed 2027509936 is open,** and has no retention. A power loss meets requests with equal bytes on two pins, so three landings become final without a token or a charge. Their account then has no
 exact sum. Further crashes leave unchecked starts, which only that sum could check, so the cap rejects every request until its period ends. Both rivals had the same token and charge, so keeping the
-values on which all candidates agree would end this case. An upper bound would serve the coverage check in the others. Neither is built. The seed is an expected failure, and has no excuse.
+values on which all candidates agree would end this case. An upper bound would serve the coverage check in the others. Neither is built. The checker has no excuse for it.
 An independent reviewer (a model) found the same by reading, with fewer faults: one such landing or a foreign one, and later in its period a restart of all five in which three start well before the others.
+That schedule, with a foreign landing, is the expected failure. The seed itself no longer reaches that state.

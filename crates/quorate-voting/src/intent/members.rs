@@ -113,7 +113,7 @@ pub(super) fn finish_members(
         context.header.key = name.key;
         copy.replace_member(voting, name, member);
         let finished: FinishedMember = Finished::from_voting(context, &copy, outcome, source).into_member();
-        let undecided = copy.settle_reservations(context, &finished.outcome);
+        let undecided = copy.settle_reservations(context, &finished.outcome, false);
         assert!(undecided.is_none(), "a member of a batch has a rival claim: key={}", name.key);
         copy.release_resources(context);
         batch.finished.push(finished);

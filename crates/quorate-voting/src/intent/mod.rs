@@ -317,8 +317,10 @@ impl<W> Intent<W> {
     }
 
     fn enter_finished(&mut self, context: &mut Context, finished: Finished) {
-        self.undecided =
-            self.get_voting_mut().and_then(|voting| voting.settle_reservations(context, &finished.outcome));
+        let awaits_late_claims = context.header.batch.is_none();
+        self.undecided = self
+            .get_voting_mut()
+            .and_then(|voting| voting.settle_reservations(context, &finished.outcome, awaits_late_claims));
         if let Stage::Voting(mut voting) = std::mem::replace(&mut self.stage, Stage::Finished(finished)) {
             voting.release_resources(context);
             self.retired_voting = Some(voting);

@@ -82,8 +82,6 @@ pub struct Claims {
     is_shortage_reported: bool,
     /// A claim has overlapped while a cap was past its half. Other overlaps come from a backlog or a fault.
     has_overlapped_near_cap: bool,
-    /// A cap was past its half at an attempt to reserve.
-    is_near_cap: bool,
 }
 
 impl Claims {
@@ -123,8 +121,7 @@ impl Claims {
             if !is_reserved && !lock.get_accounts().may_reserve_charge(&transaction.charge, expiry_slot) {
                 break;
             }
-            self.is_near_cap |= lock.get_accounts().is_past_half(&transaction.charge);
-            self.has_overlapped_near_cap |= !is_reserved && self.is_near_cap;
+            self.has_overlapped_near_cap |= !is_reserved && lock.get_accounts().is_past_half(&transaction.charge);
             (proposal.is_reserved, has_reserved) = (Some(is_reserved), has_reserved || is_reserved);
         }
         has_reserved

@@ -1,6 +1,6 @@
 //! Concurrent intents near a cap.
 
-use quorate_simulator::{CapSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
+use quorate_simulator::{CapSettings, Fault, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
 use quorate_types::{ExecutorIndex, TokenId};
 
 use crate::fixture::*;
@@ -274,27 +274,48 @@ fn redundant_bots_use_the_units_of_one_claim_per_intent() {
     }
 }
 
-/// Each id reaches two ingresses at once. Their claims overlap near the cap, and some that lose are higher than the granted one.
+/// Fills a cap of 150 with ids that each reach two ingresses at once. `fault` lasts 800 ms, and starts before half of the cap
+/// is spent or shortly after. Expects that no unit stays blocked.
+pub fn fill_cap_with_redundant_bots(seed: u64, mut fault: Option<Fault>) {
+    let sync_us = 300..=[2, 20][seed as usize % 2] * MS;
+    let mut world = start_capped_world(Settings { sync_us, ..Settings::from_built_in(seed, "global") }, 150);
+    let window_ms = if seed % 8 < 4 { 300 } else { 3_000 };
+    let fault_index = 30 + seed as usize % 7 * 3;
+    for index in 0..100 {
+        let first = (index + seed as usize) % 5;
+        let second = (first + 1 + index / 5 % 4) % 5;
+        for (ingress, pin) in [(first, Pin::Default(-1)), (second, Pin::First { is_unchanged: true })] {
+            let trigger = create_capped_trigger(&world, 2 * index as u64, ingress);
+            world.fire_trigger(&Trigger { pin, window_ms, ..trigger });
+        }
+        world.run_for(if index % 3 == 0 { 400 * MS } else { 0 });
+        if let Some(fault) = fault.take_if(|_| index == fault_index) {
+            world.apply_fault(fault);
+        } else if index == fault_index + 6 {
+            world.undo_all_faults();
+        }
+    }
+    finish_run(&mut world);
+    world.run_for(10 * SECOND);
+    let (sum, usage) = (sum_transfers(&world), crate::cap_faults::list_usage(&world));
+    assert!(usage.iter().all(|&(spent, _)| spent == sum), "seed={seed} sum={sum} usage={usage:?}");
+    assert!(usage.iter().all(|&(_, reserved)| reserved == 0), "units stay blocked: seed={seed} usage={usage:?}");
+    assert!(sum > 125, "seed={seed} sum={sum}");
+}
+
+/// The claims overlap near the cap, and some that lose are higher than the granted one.
 #[test]
 fn redundant_bots_near_a_cap_leave_no_unit_blocked() {
     for seed in [5, 8, 9, 13, 16, 65] {
-        let sync_us = 300..=[2, 20][seed as usize % 2] * MS;
-        let mut world = start_capped_world(Settings { sync_us, ..Settings::from_built_in(seed, "global") }, 150);
-        let window_ms = if seed % 8 < 4 { 300 } else { 3_000 };
-        for index in 0..100 {
-            let first = (index + seed as usize) % 5;
-            let second = (first + 1 + index / 5 % 4) % 5;
-            for (ingress, pin) in [(first, Pin::Default(-1)), (second, Pin::First { is_unchanged: true })] {
-                let trigger = create_capped_trigger(&world, 2 * index as u64, ingress);
-                world.fire_trigger(&Trigger { pin, window_ms, ..trigger });
-            }
-            world.run_for(if index % 3 == 0 { 400 * MS } else { 0 });
-        }
-        finish_run(&mut world);
-        world.run_for(10 * SECOND);
-        assert!(sum_transfers(&world) > 125, "seed={seed} sum={}", sum_transfers(&world));
-        crate::cap_faults::assert_exact_usage(&world);
+        fill_cap_with_redundant_bots(seed, None);
     }
+}
+
+/// C and D see landings before the grant of a higher claim. A start copies their spent units, and would be the third holder.
+#[test]
+fn restart_under_redundant_bots_leaves_no_unit_blocked() {
+    fill_cap_with_redundant_bots(0, Some(FaultKind::Kill.with_targets([A])));
+    fill_cap_with_redundant_bots(1, Some(FaultKind::Wipe.with_targets([B])));
 }
 
 /// Far from the cap, the peers spend the granted claim before Tokyo's arrives, and so do not report that.

@@ -2,17 +2,40 @@
 
 use quorate_simulator::load::Figures;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::{FaultKind, MS, SECOND, Scenario, Settings, Trigger, create_topology};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, create_topology};
+use quorate_types::{Answer, RequestFlags};
 
+use crate::cap_claims::{create_capped_trigger, fill_cap_with_redundant_bots, start_capped_world};
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
 use crate::load::{run_narrow_links, run_overloaded_links, run_timeline};
 
-/// See `cap-changes.md`.
+/// See `cap-changes.md`. A foreign landing has no charge, so the cap has no exact sum for the coverage check.
 #[test]
-#[should_panic(expected = "a trigger in the healthy period")]
+#[should_panic(expected = "the cap stays unchecked: has_foreign_landing=true")]
 fn known_issue_landing_without_a_charge_leaves_a_cap_unchecked() {
-    assert_eq!(Scenario::generate(2_027_509_936).run().violations, []);
+    for has_foreign_landing in [false, true] {
+        let mut world = start_capped_world(create_settings(), 100);
+        let call = world.fire_trigger(&create_capped_trigger(&world, 1, A));
+        await_outcome(&mut world, call);
+        // The checkers need a trigger for each landed key. A dry run leaves no state.
+        let flags = RequestFlags { is_dry_run: true, ..RequestFlags::default() };
+        world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
+        world.run_for(5 * SECOND);
+        if has_foreign_landing {
+            world.land_foreign_transaction(get_key());
+        }
+        world.run_for(5 * SECOND);
+        for outage in [[A, B, C].as_slice(), &[D, E]].map(|targets| kill_executors(&mut world, targets)) {
+            world.undo_fault(outage);
+            world.run_for(30 * SECOND);
+        }
+        let call = world.fire_trigger(&create_capped_trigger(&world, 2, A));
+        world.run_for(SECOND);
+        let answer = world.get_result(call);
+        let has_landed = matches!(&answer, Some(Answer::Final { outcome, .. }) if outcome.get_signature().is_some());
+        assert!(has_landed, "the cap stays unchecked: has_foreign_landing={has_foreign_landing} answer={answer:?}");
+    }
 }
 
 /// See `bug-misses-with-a-live-quorum.md`, as for all tests below.
@@ -92,4 +115,11 @@ fn known_issue_first_triggers_after_a_pause_of_all_executors_miss() {
     let fault = "kind = 'pause'\ntargets = ['us-east', 'eu-central', 'ap-northeast']\nat_s = 0\nduration_s = 4";
     let report = run_timeline("global", 5, &format!("[[phase]]\nrate = 4000\n[[fault]]\n{fault}"));
     assert_eq!(Figures::sum(&report.seconds[4]).get_missed_count(), 0, "missed after the pause:\n{report}");
+}
+
+/// See `bug-losing-claims-block-a-cap.md`.
+#[test]
+#[should_panic(expected = "units stay blocked")]
+fn known_issue_restart_of_all_executors_spends_the_losing_claims_in_their_logs() {
+    fill_cap_with_redundant_bots(0, Some(FaultKind::Kill.with_targets(ALL)));
 }

@@ -122,10 +122,14 @@ impl Voting {
     }
 
     /// Settles the reservations by `outcome`. Returns those that stay undecided while late messages are expected.
+    ///
+    /// With `awaits_late_claims`, that includes a landing without a known rival claim, because a distant ingress's can still
+    /// arrive. A losing claim that is spent instead stays blocked if a start copies it, or a third executor spends its units.
     pub fn settle_reservations(
         &mut self,
         context: &mut Context,
         outcome: &Outcome,
+        awaits_late_claims: bool,
     ) -> Option<Box<UndecidedReservations>> {
         if self.records.reservations.is_empty() {
             self.adopt_landed_claim(context, outcome);
@@ -142,8 +146,6 @@ impl Voting {
         } else if !outcome.is_provisional {
             release_other_requests(context, reservations, &std::mem::take(&mut requests), outcome);
         }
-        // A distant ingress's claim can arrive after the landing. Near a cap its units are claimed again before a comparison.
-        let awaits_late_claims = self.claims.is_near_cap && context.header.batch.is_none();
         let has_rival_claims = !requests.is_empty()
             || awaits_late_claims
             || self.claims.has_higher_claim(&self.records)
