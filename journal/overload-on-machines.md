@@ -130,3 +130,8 @@ The hosts took up to 3 vCPUs from an executor, so even before the first fault th
 
 **Open: starts are slower than on one machine,** where they take 1.5 to 2.4 s. A copy between regions took 1 to 7.7 s, even with a few thousand entries, and a change of the in-sync set ended copies after up to 4 s.
 Whether the tunnel, the pacing or a starved background thread slows the copies was not traced.
+
+## A test that was one sample
+
+`executors_with_a_backlog_do_not_replace_each_other_in_an_overload` expected one seed to land over 62%, and got 61.1% after an unrelated byte was added to outcomes. The new admission was the first suspect.
+But seeds 41 to 46 landed 61.0 to 70.5% before it (mean 65.7), and 61.1 to 71.2% after it (mean 66.5). The test now expects a mean of over 63% in four seeds, the failing one among them, and bounds the signers in each.

@@ -6,9 +6,10 @@ use quorate_simulator::{Costs, SECOND, Settings, Trigger};
 use quorate_types::{BuildError, Request, TokenId};
 use quorate_voting::{BuildId, MAX_BUILD_BATCH_COUNT, Shard};
 use quorate_wire::LogRecord;
+use rayon::prelude::*;
 
 use crate::fixture::{D, E, create_settings, create_trigger, start_world};
-use crate::load::run_timeline;
+use crate::load::{SETTINGS, run_seeded_timeline, run_timeline};
 use crate::lost_skip::{StubNode, build_transaction, create_request};
 
 /// Every slot begins with a burst above the capacity.
@@ -31,14 +32,17 @@ fn backups_stay_deferred_in_bursts() {
 
 #[test]
 fn executors_with_a_backlog_do_not_replace_each_other_in_an_overload() {
-    // The two in us-east limit the throughput. If each also builds for the other, under 59% land.
-    let report = run_timeline("global", 3, "[[phase]]\nrate = 150000");
-    let figures = report.sum_figures();
-    let landed_count = figures.intent_count - figures.get_missed_count();
-    assert!(landed_count > figures.intent_count * 62 / 100, "{report}");
-    // A quorum needs three signers.
-    let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
-    assert!(report.signers_per_intent / admitted_share < 4.0, "too many signers:\n{report}");
+    let measure_landed_share = |seed| {
+        let report = run_seeded_timeline(seed, SETTINGS, "global", 3, "[[phase]]\nrate = 150000");
+        let figures = report.sum_figures();
+        // A quorum needs three signers.
+        let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
+        assert!(report.signers_per_intent / admitted_share < 4.0, "too many signers with seed={seed}:\n{report}");
+        1.0 - figures.get_missed_count() as f64 / figures.intent_count as f64
+    };
+    // The two in us-east limit the throughput. If each also builds for the other, under 59% land. Single runs differ by 10 points.
+    let shares: Vec<f64> = (41..45_u64).into_par_iter().map(measure_landed_share).collect();
+    assert!(shares.iter().sum::<f64>() / shares.len() as f64 > 0.63, "shares={shares:?}");
 }
 
 #[test]
