@@ -85,7 +85,7 @@ Counters in a temporary build, on the quiet machine without AVX-512. The mix is 
 **Wrong guess:** that retried and contested ids dissolve the batches of `surge.toml`. Each takes only itself out, and 93 to 96% finish in a batch. The splits that grew with the load came from repeated records, which had one message per
 member. Records, reservations and queries now have batch messages, also for an executor that has not built the members. Members now leave from the last to the first, because the first leaves by moving all others.
 
-After the power loss of `surge.toml`, splits tripled for 3 s. From reading, the bots' resends to the next executor took each member out of its batch, so an equal request now only joins it as a client. That was not timed.
+After the power loss of `surge.toml`, splits tripled for 3 s. From reading, the bots' resends to the next executor took each member out of its batch, so an equal request now only joins it as a client. Splits now [rise only in the first second](where-the-time-goes.md#why-surgetoml-lands-less-after-its-power-loss).
 
 An executor whose look-ups are deferred now forms batches too. Their members wait for their results together, for at most 2 ms after the first.
 

@@ -301,3 +301,65 @@ At the top of `surge.toml` the workers run for 86 to 96% of the time in New York
 - **Lost CPUs cost more than their share.** A fifth of the vCPUs took over half of the throughput, in one run.
 - **The testbed** takes 20 us at 160,000/s against its budget of 17, and holds 6 or 7 of the 32 vCPUs. No report up to that rate marks a part of it as saturated. In the quiet runs of `surge.toml` the emulator is late for 4 to 6% of its
   deliveries, and the bots are late for 7% of the triggers of `priority.toml` and 26% of those of `many-bots.toml`.
+
+## Why `surge.toml` lands less after its power loss
+
+A temporary build counted messages, splits and builds, and timed the workers' jobs. This is one run on a busy Zen 5, with pinned threads, a high priority, a tmpfs and no batch signer. It shows us-east-2, which has
+four workers, as the range of the three seconds before the power loss and the four from it on.
+
+| | Before | From it on |
+| --- | --- | --- |
+| Landed in the cluster, thousands per second | 145 to 151 | 113 to 133 |
+| Builds that it needed, thousands per second | 111 to 120 | 110 to 121 |
+| Splits, thousands per second | 5 to 6 | 9, then 4 to 6 |
+| Builds, % of one CPU | 171 to 178 | 159 to 179 |
+| Shards | 145 to 163 | 161 to 173 |
+| Network | 44 to 52 | 50 to 55 |
+| Waits for the accounts' lock, within those two | 16 to 26 | 23 to 41 |
+
+**The executor builds as many as before, but must now build over 90% of the intents instead of under 80%.** It is in every nearest quorum, and the ingress of half the triggers.
+
+- **Wrong guess: four executors have more cores each.** Every executor is pinned to its own CPUs, as on separate machines, so those of us-east-1 stay idle. With 24 us per build and about 18 for the rest,
+  20 workers could land 123,000/s, and the remaining 15 could land 104,000.
+- **Wrong guess: splits cost the fifth.** They rise for the first second only. Most others come from redundant bots, before and after the fault.
+- **The largest cost that could be removed was the caps'**, [beside redundant bots](caps-under-load.md#the-lock-and-the-range-sets). It is 3 to 6% of the workers' time, with or without the fault.
+- **Not changed:** while one of four executors counts as delayed, the ingress names no builders, and Tokyo repeats that executor's builds. That gives 3.4 to 3.7 builds per intent instead of 3.1.
+- **Not changed:** the first 0.5 s of the top are all admitted, until the queue is 136 ms long, and the next 0.2 s admit almost nothing. That run refused 1,100 intents for a timeout, and 7,200 that arrived expired.
+
+## 0.5.0 (1143c3ad with ee9cfc8a)
+
+0.4.0 and this code ran alternately for three rounds, as release builds, on 32 vCPUs without AVX-512. It lacks the later fixes, of which ed64cadb adds a wait for late claims outside batches.
+`capacity.toml` and `peak.toml` ran for 6 s after a warm-up of 2 s. All runs had `--reread-s 1`, and 0.5.0 had `--drain-s 3`. The host took at most 0.7 vCPUs from the runs of 0.4.0, and under 0.05 from the others.
+No report has a violation. The limit is still 283,000/s. The phases were not sampled again.
+
+**For 6 s, 180,000/s has no miss, which is 1.6 times below the limit. With caps 160,000/s has none for 6 s, but misses 0.4 to 1.4% over 30 s. The main job is 2.3 to 2.5 times below the limit, and misses 33 to 36%.**
+
+Each cell lists the three rounds. CPU time is the busiest executor's, per offered intent.
+
+| Binary | Rate | Missed | New York's p50, ms | p99: New York | Frankfurt | Tokyo | CPU, us | Testbed, us |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | `peak.toml` | 0, 0, 0 | 43.7, 43.6, 43.4 | 44.7, 44.4, 44.2 | 44.7, 44.3, 44.2 | 80.0, 79.6, 79.5 | 63, 60, 59 | 90, 86, 82 |
+| | 80,000 | 0, 0, 0 | 44, 44, 44 | 47, 45, 45 | 47, 45, 45 | 82, 80, 81 | 54, 51, 53 | 57, 56, 57 |
+| | 100,000 | 0, 0, 0 | 46, 59, 46 | 67, 117, 84 | 65, 152, 84 | 82, 186, 93 | 46, 48, 46 | 52, 54, 53 |
+| | 120,000 | 11.9, 6.3, 0.2% | 115, 127, 66 | ∞, ∞, 181 | ∞, ∞, 147 | ∞, ∞, ∞ | 48, 48, 46 | 41, 42, 42 |
+| 0.5.0 | `peak.toml` | 0, 0, 0 | 43.8, 43.9, 43.7 | 44.9, 44.8, 44.6 | 44.8, 44.8, 44.6 | 80.2, 80.1, 80.0 | 68, 68, 65 | 84, 85, 80 |
+| | 100,000 | 0, 0, 0 | 50, 50, 50 | 54, 54, 54 | 54, 55, 54 | 89, 89, 89 | 32, 33, 35 | 29, 30, 29 |
+| | 140,000 | 0, 0, 0 | 51, 52, 52 | 80, 78, 81 | 60, 62, 62 | 92, 141, 91 | 29, 30, 29 | 22, 22, 22 |
+| | **180,000** | **0, 0, 0** | 56, 64, 57 | 182, 205, 82 | 78, 133, 82 | 107, 112, 188 | 29, 30, 29 | 18, 19, 18 |
+| 0.5.0 with caps | `peak.toml` | 0, 0, 0 | 44.3, 44.2, 44.2 | 45.4, 45.3, 45.3 | 45.3, 45.3, 45.2 | 80.7, 80.7, 80.9 | 78, 77, 74 | 84, 83, 81 |
+| | 120,000 | 0, 0, 0 | 51, 51, 51 | 63, 64, 64 | 63, 68, 68 | 116, 119, 95 | 31, 32, 32 | 25, 25, 24 |
+| | 140,000 | 0, 0, 0 | 52, 53, 53 | 69, 76, 71 | 69, 68, 67 | 94, 94, 143 | 32, 32, 32 | 21, 22, 22 |
+| | **160,000** | **0, 0, 0** | 56, 54, 61 | 88, 79, 190 | 80, 76, 82 | 99, 100, 98 | 31, 30, 32 | 19, 19, 20 |
+| | 160,000 for 30 s | **1.4, 0.4, 0.9%** | 61, 58, 58 | ∞, 227, 263 | ∞, 123, 146 | ∞, 211, ∞ | 33, 32, 32 | 20, 19, 20 |
+
+The misses of the long runs are not traced. The peak is still worse than in 0.4.0: 0.4 ms more at p99, 13% more CPU time, and 690 bytes between regions instead of 633. With caps it has 1,030.
+New York's p99 at 140,000/s without caps rose from the 62 to 65 ms of cf0d7f7f to 78 to 81, and that is not traced either.
+
+| Workload | Binary | Missed, % | Landed per second at the top, thousands | Other figures |
+| --- | --- | --- | --- | --- |
+| `surge.toml` | 0.4.0, without caps | 50.7, 44.3, 46.5 | 78, 95, 88 | The restart took 3.5, 2.3 and 4.3 s. |
+| | 0.5.0 | **35.1, 36.2, 32.6** | 116, 113, 121 | 132, 130 and 140 before the power loss, and 104, 100 and 108 from it on. The restart took 4.9, 4.6 and 4.6 s, and so ended after the top. |
+| `priority.toml` for 10 s | 0.5.0 | 70.1, 69.7, 70.0 | 118, 121, 119 | **2**, 0 and 0 of 109,001 `high` intents missed. The second after the flood missed 2,504, 2,626 and 2,372, and later ones none. |
+| `many-bots.toml` | 0.5.0 | 20.2, 19.5, 20.8 | 60, 61, 59 | Nothing missed from second 11 on, which includes the kill. The testbed took 126 us per intent. |
+
+Only seconds 5 to 12 of `surge.toml` have misses. Admission rejected over 98% of the misses of each run of 0.5.0.
