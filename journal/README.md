@@ -125,7 +125,7 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 
 ## Measurements with faults
 
-- [The first fault workloads](fault-workloads.md)
+- [The fault workloads](fault-workloads.md)
 - [Avoidable misses](avoidable-misses.md)
 - [The 30-minute run with random faults](soak.md)
 - [Why the 30-minute run missed](soak-causes.md)

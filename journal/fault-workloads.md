@@ -1,6 +1,6 @@
-# The fault workloads at 82b23fe
+# The fault workloads
 
-These are all 31 completed runs on one virtual machine with 32 AMD EPYC vCPUs and crypto_mb. **No run had a violation.** Time allowed only two rounds of
+The [runs of 0.5.0](#050-7b7d74a6) are at the end. The first sections have all 31 completed runs at 82b23fe, on one virtual machine with 32 AMD EPYC vCPUs and crypto_mb. **No run had a violation.** Time allowed only two rounds of
 most workloads. The host has other tenants, so speeds vary between runs. [release-figures.md](release-figures.md) has the runs at 0269627.
 
 ```sh
@@ -60,3 +60,65 @@ The cause was not found:
 - The disk's counters were sampled every 5 ms in the third run and in the second of `executor-killed`. Neither the disk nor the sampler stalled for 25 ms under load.
 - The two runs of 2571404 came last, and did not alternate with 82b23fe. They had no such second during that fault, but one of them had one 2 s after it.
   Five runs cannot tell a regression from the host.
+
+## 0.5.0 (7b7d74a6)
+
+A release build ran each workload once, and `restart-without-margin` twice, on one virtual machine with 32 AMD EPYC vCPUs without AVX-512. These are all 15 runs. **No run had a violation.**
+No earlier release ran alternately with them.
+
+```sh
+scripts/run-isolated target/release/quorate bench --workload workloads/NAME.toml --report report.json
+python3 scripts/summarize_report.py report.json
+```
+
+| Workload | Intents | Missed | Uncontested, without an excuse | Contested | Worst second's p99, ms | Slowest restart, s | Stolen vCPUs | Saturated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `executor-killed` | 480,409 | 0 | 0 | 0 | 48.5 / 47.5 / 124.2 | 1.24 | 0.04 | none |
+| `executor-paused` | 481,009 | 0 | 0 | 0 | 48.6 / 46.5 / 123.7 | | 0.01 | none |
+| `one-executor-fails` | 2,000,780 | 0 | 0 | 0 | 87.1 / 84.8 / 134.6 | 2.22 | 0.23 | none |
+| The same with `has_caps = true` | 2,000,780 | 0 | 0 | 0 | 69.9 / 74.2 / 137.7 | 2.24 | 0.01 | none |
+| `redundant-bots` | 1,601,020 | 0 | 0 | 0 | 105.2 / 89.9 / 131.8 | 2.38 | 0.01 | none |
+| The same with `--token-per-bot` | 1,601,020 | 0 | 0 | 0 | 105.1 / 86.5 / 130.6 | 2.45 | 0.01 | emulator 1% |
+| `replacements` | 2,399,928 | 0 | 0 | 0 | 166.7 / 198.8 / 137.0 | 2.75 | 0.14 | emulator 3% |
+| `ledger-outage` | 800,462 | 0 | 0 | 0 | 86.8, in eu-central | | 0.02 | none |
+| `gray-failures` | 1,681,213 | 0 | 0 | 0 | 129.1 / 128.7 / 283.7 | | 0.01 | none |
+| `all-disks-slow` | 600,785 | 0 | 0 | 0 | 275.1 / 237.5 / 285.1 | | 0.01 | none |
+| `empty-disk` | 879,219 | 126 | **126** | 0 | 165.7, in ap-northeast | 9.23 | 0.29 | emulator 5% |
+| `outages` | 2,397,863 | 692,422 | **7,001** | 808 | ∞ | 1.52 | 0.00 | none |
+| `restart-without-margin` | 800,313 | 457,132 | **16,904** | 0 | ∞ | 7.09 | 1.30 | emulator 3% |
+| The same again | 800,313 | 255,268 | **8,957** | 0 | ∞ | 2.33 | 0.04 | none |
+
+The fifteenth run was `quorate demo`, which missed none of 80,229, with a p99 of 44.4 / 43.9 / 79.1 ms.
+
+- **`restart-without-margin` is worse than in 0.4.0**, whose runs had no miss without an excuse. [restart-without-margin.md](restart-without-margin.md#at-7b7d74a6) has the seconds.
+- **`empty-disk`**'s misses were all `quorum_timeout`: 21, 38, 53 and 14 in seconds 15 to 18. The two killed executors restart at 16 and 17 s. The cause was not traced.
+- **`outages`** is within the 5,914 and 9,942 of [cf0d7f7f](where-the-time-goes.md#050-cf0d7f7f).
+
+### Shortly before 0.5.0 (15af346f)
+
+Each workload ran once, on the same kind of machine.
+
+| Workload | Uncontested, without an excuse | Contested | Other figures |
+| --- | --- | --- | --- |
+| `gray-failures` | 27 | 2 | 2.45 stolen vCPUs |
+| `all-disks-slow` | 22 | 0 | 2.6 stolen vCPUs |
+| `empty-disk` | 130 | 0 | |
+| `restart-without-margin` | 0 | | 537,078 missed, all excused |
+| `ledger-outage`, `bad-links`, `slow-disks` | 0 | 0 | |
+| `gray-regions` | 0 | 16 | |
+| `quorum-returns` | 0 | 1,149 | |
+| `two-executors-fail` | 5 | 197 | |
+
+### Earlier releases
+
+[bug-fix-costs.md](bug-fix-costs.md) has the runs of 0.4.0, [release-figures.md](release-figures.md) those of 0.3.0 with its 30 minutes of random faults, and
+[bug-random-workload-misses.md](bug-random-workload-misses.md#on-0a8c98f) the six runs of 380 s. The manual last gave these medians for them, with the worst run in parentheses:
+
+| Workload | Uncontested, without an excuse | Contested |
+| --- | --- | --- |
+| `executor-killed`, `executor-paused`, `one-executor-fails`, `gray-failures`, `bad-links`, `ledger-outage`, `restart-without-margin`, `all-disks-slow` | 0 | 0 |
+| `gray-regions` | 0 (13) | 25 (25) |
+| `quorum-returns` | 0 | 1,153 (1,154) |
+| `two-executors-fail` | 4 (9) | 234 (234) |
+
+With AVX-512, the worst second of `executor-killed` had a p99 of 48 / 46 / 124 ms (76 / 76 / 131).

@@ -97,3 +97,16 @@ Each row adds to the one above, except where it says otherwise. The machine had 
 
 **Wrong guesses.** The restarted process used only 1.2 CPUs, so I blamed the wait for the shards after each frame, and then the sources' low priority and the pacer. None had a clear effect.
 An import now has 1,024 intents, because the set is checked once per import. A source still lists a batch's members one by one, and all four send the same intents.
+
+### At 7b7d74a6
+
+Two runs of a release build on 32 vCPUs without AVX-512, with nothing else on the machine. Neither had a violation.
+
+| Stolen vCPUs | 0.04 | 1.30 |
+| --- | --- | --- |
+| Ready after, s | 2.33 | 7.09 |
+| Missed, of 800,313 | 255,268 | 457,132 |
+| Missed with a quorum | 8,957 | 16,904 |
+
+**The quiet run halves the 537,078, but is still worse than before epochs**, when about 220,000 missed and all were excused. The workload expects no miss from 11 s on.
+The quiet run missed 9,079 in second 11 and 5,331 in second 12. The other still missed about 41,000 in second 14. Neither run was traced, so it is not known whether the host caused that slow start.
