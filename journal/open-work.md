@@ -1,112 +1,109 @@
 # Open work
 
-What is unfinished on the way to 0.5.0, worst first. [Known issues](../docs/known-issues.md) has the rows that users see.
+What 0.5.0 leaves unfinished, worst first. [Known issues](../docs/known-issues.md) has the rows that users see.
 
-## Failing seeds
+## Wrong or needless answers
 
-**No run of 10,000 fresh seeds has passed on the present core.** Each of three runs (from 2027120000, 2027130000 and 2027140000) had two failures, so further causes are likely.
-The last run, on the present core, had only the deadlock.
-
-| Seed | What | Next step |
+| What | Figure | Next step |
 | --- | --- | --- |
-| 2027132905 | **A wrong answer, open:** [a repair loses a landing's request](bug-repair-loses-request.md), which raises a false alarm and loses its token and id. | Choose among the entry's four options. |
-| 2027127775, 2027147281, 2027148751, 3900041 | **Open:** [two gaps in the history deadlock](bug-two-history-gaps-deadlock.md) until both executors restart. | The reverted commit bed002e0 passes all four. It needs tests and mutations for its two safety rules. |
-| 2027137250 | Fixed: [an interrupted start lost an accepted refusal](bug-interrupted-start-loses-accepted-refusal.md). | It has a unit test, but no scripted scenario or mutation. |
-| 2027122162 | Fixed: [reservations without a vote](cap-changes.md#reservations-without-a-vote) blocked a cap. | A variant with synced reservations remains, by reading, and has no test. |
+| **False refusals:** faults beside redundant bots leave [losing claims blocked](bug-losing-claims-block-a-cap.md) for the period. | 23 of 76 trials on processes, 18.5% of the cap at worst. A restart of all executors does it in 40 of 40 simulated runs. | A start replays losing claims from its log; that has an expected failure. The cases with one or two faults (3 of 20) are not traced. |
+| **A cap gives 503 for the whole period** if a bare quorum starts first and nobody knows the exact sum. That is [the price of a safety fix](cap-changes.md#the-price-of-that-rule-in-30000-seeds). | Seeds 2027509936 (on 374a78fa) and 49000342. One landing without a token, or an outage past the retention, hides the sum. | Keep the charge on which all rivals agree, or give the coverage check an upper bound. It has an expected failure. |
+| An outage past the retention blocks the amounts of the slot-bound ids that were in flight. | | |
+| A saturated gateway uses up ids with `window_passed` instead of answering 503. | Up to 19% on separate machines | [Its entry](overload-on-machines.md#what-failed) |
+| A group that is down during `quorate stop` returns without it. | | No simple, safe rule was found. |
 
-## Doubtful answers
+**Seeds.** 20,000 fresh seeds (from 2027600000) pass on the final core. Runs of 10,000 earlier that day had 0 to 4 failures each, which led to the fixes in the bug notes and to the second row above. So rarer causes are likely.
 
-- **Equal bytes on two pins** ([`lifetime_slots`](version-1-and-lifetimes.md)) gave differing exports. The fix has a unit test and passes the tester's script, but no seed or mutation, because the simulator gives short lifetimes another price. By reading, such a pair can still overcount a cap.
-- An export's check for groups that its discovery missed has no test.
+Leads that were not followed:
+
 - **The fault model is narrower than in 0.4.0.** A replaced disk counts as lost until it has the history and the requests of its landings; [the proof](retention-edge.md) shows why. An old machine that `replace` never reached counts as a lost disk.
-- Row 11's expiry is tested only in the simulator. Seed 9300259 (an outcome stayed `Damaged`) failed once on an intermediate build.
-- A repair that dropped a twice-damaged record has no test that fails without its fix. A refusal near a full cap had the reason `ledger_timeout` in 3 of 1,067 cases; its partial fix is untested.
-- A theft that is older than the retention can go unreported after a late start. Two forgotten refusals make all exports between them exit with 3.
-- No model has the caps' rules for changes and lost disks, the cluster document, the gap's copy from every peer, or closes in batches.
-- One run on separate machines had four `late_send` violations, which the ledger declined. They are not traced.
+  A landing can get a rival's token if every voter loses its disk before it is final, and one is rolled back between two of its votes.
+- A theft raises no alarm if a damaged record leaves a quorum [without a witness](bug-repair-loses-request.md); exports then exit with 3. One that is older than the retention can go unreported after a late start. An alarm after the audit's timeout of 30 s can be false.
+- Two forgotten refusals make all exports between them exit with 3.
+- In one history, 8 intents were refused under half of a cap during stalls of the host. Open reservations are the likely cause, which was not shown.
+- With groups, a wiped executor served the other group's rows for 1 to 2 s before its 410. One executor once counted two alarms for one theft. A known id gets 403 after its token's `max_priority` is lowered.
+- A client's own late resend, or a forwarded call whose token lacks `read`, can get the reason `window_passed`. The API shows a recovering executor's cap with a period in 1970.
+- By reading: the scanner reads the whole log once per inherited landing (`block_scanner.rs`), and a guard in `claims/settlement.rs` relies on no batch being near a cap.
+- No model has the caps' rules for changes, lost disks and replaced units, the cluster document, or closes in batches. The model of spent claims with a disk fault at any time did not end in 500 s.
+- No test covers the audit's second round, or a provisional token that releases a granted reservation.
 
 ## The cascade
 
-[Where the time goes](where-the-time-goes.md#050-cf0d7f7f) has the runs against 0.4.0, which lack the last changes to admission. **Nothing was measured with AVX-512 on a quiet machine.**
+[Where the time goes](where-the-time-goes.md#050-1143c3ad-with-ee9cfc8a) has the runs against 0.4.0 without AVX-512. They lack the last fix for caps, which cost 1 to 2% of the CPU time in a debug build.
 
 | Measure | Now | Target |
 | --- | --- | --- |
-| Highest rate without a miss | 160,000/s for 7 s without caps; 0.4.0 reaches 100,000. With caps and the actions of `surge.toml`, an earlier commit held 100,000 and missed 8.5 to 16% of 130,000. | 200,000/s with caps, for 30 s |
-| The busiest executor | 29 us without caps; 39 to 40 with caps and that mix | 24 |
-| **`surge.toml`** | **36 and 37% missed, and 63% on a starved host**; 0.4.0 misses 45 to 50% | No miss |
-| `many-bots.toml` | 22% missed; the bots take 105 us | No miss |
-| `priority.toml` | No `high` miss in quiet runs; 2,000 misses in the second after the flood. It collapses on a starved host. | Met on a quiet host, apart from that second |
-| `peak.toml` | p99 of 44.8 / 44.8 / 80.1 ms, against 44.4 / 44.3 / 79.7; 8% more CPU time and 9% more bytes | No worse |
-| **Five separate machines** | **125,000/s; beyond that it collapses** to 48,000 to 148,000, and uses up ids | 250,000/s |
-| Memory beside 100 million outcomes | 827 MB at 100,000/s, in one run | Met |
-| Shard and codec; gateway; store | 7, 3.1 and 2.1 us | 3.5, 1.5 and 1.3 |
-| Caps | About 10% of a worker's profile, but a small rig lands 46,000/s with them and 69,000 without | 10% |
-| The testbed | 20 us | 17 |
-| Export | 1.9 to 2.5 s per million before its last change; 0.9 s after it, on a faster CPU with shorter rows | 1 s |
-| Python | All of 16,000/s, and 29% of 20,000/s; all of it on a faster CPU | 20,000/s |
+| Highest rate without a miss, without AVX-512 | For 6 s: 160,000/s with caps and 180,000 without; 0.4.0 reaches 100,000. **For 30 s, 160,000 with caps missed 0.4 to 1.4%** (not traced), and no lower rate was run. | 200,000/s with caps, for 30 s |
+| [The same with AVX-512](where-the-time-goes.md#with-avx-512-7b7d74a6) | 220,000/s with caps for 30 s: no miss twice, and 0.3% once, at 18 to 19 us. 0.4.0 held 140,000/s without caps three times, so that is at most 1.6 times its rate. `surge.toml` missed 1 to 10%, against 26 to 32%. | 300,000/s, at 15 us |
+| The busiest executor | 29 us without caps, 31 to 32 with them | 24 |
+| **`surge.toml`** | **33 to 36% missed**; 0.4.0 misses 44 to 51% | No miss |
+| `many-bots.toml` | 19 to 21% missed; bots and gateways take 60% of the machine | No miss |
+| `priority.toml` | 2, 0 and 0 of 109,001 `high` intents missed. It collapses on a starved host. | None |
+| `peak.toml` | p99 of 44.8 / 44.8 / 80.1 ms, against 44.4 / 44.3 / 79.6, with 13% more CPU time | No worse |
+| Five separate machines | No miss at 180,000/s; 239,000 and 248,000 of 250,000 land, with an MTU of 9,000. On starved hosts, as few as 28,000. | 250,000/s |
+| Memory beside 100 million outcomes | 827 MB at 100,000/s, in one earlier run | Met |
+| Caps | 6 to 10% of the CPU time, and 12% beside redundant bots before their last change | 10% |
+| Export | 2.0 to 2.3 s per million as JSON, 1.1 to 2.2 as CSV | 1 s |
+| Python | All of 20,000/s in two runs of three, and 91.6% in the third | 20,000/s |
 
-Changes that are on by default **without a measured gain**, and need an alternating run:
+[The machine's profile](machine-profile-and-interfaces.md) has each part's share, and the other interfaces. Not tried, or not traced:
 
-- [Dividing the builds](batch-path.md) among equally fast quorums. Its unweighted form missed more than the nearest quorum did, and the weighted one was not timed alone. Tokyo's p99 of 118 ms at 120,000/s may come from it.
-- The [intervals](batching-intervals.md) of passes and the larger build batches. Their cost to `bursts.toml` is unknown.
-
-Steps that were not tried:
-
-- Finding the delay that admission does not count on separate machines.
-- A lock and a socket per link. The network job is 13% of the workers' time, and by an estimate 19% with AVX-512.
-- Batches with two claims, for redundant bots. Batches of restored intents. Splits after a power loss, which cost `surge.toml` a fifth.
-- Gateway threads for many connections. TLS, and the fill of the signer's eight lanes, are not timed.
-- The fault workloads without a miss in 0.4.0 were not run on the present code.
+- A thread that only builds, on the gateway's CPUs. By an estimate it adds up to 6% of worker time in `surge.toml`, and 30% in `many-bots.toml`.
+- A lock and a socket per link; batches with two claims, and of restored intents; a deeper pipeline for exports.
+- `surge.toml` admits its whole first 0.5 s, and its restart takes 4.6 to 4.9 s, against 2.3 to 4.3 in 0.4.0.
+- Tokyo's p99 was 118 ms or more in 8 of 15 runs with [divided builds](batch-path.md), and in none of five without. They stay, because 8% more landed in an overload.
+- The earlier admission was not run on the starved separate machines, so the present one may be worse there.
 
 ## Return to service
 
 | Measure | Now | Target |
 | --- | --- | --- |
-| An empty disk beside 100 million outcomes | It votes after 0.6 s, in one run. `empty-disk.toml` itself was not run. | 3 s, and no miss |
-| The history's copy | 0.87 million outcomes/s at that size | 2 million |
-| `outages.toml` | 5,611 to 9,942 of 2.4 million missed with a quorum. Power returns in 1.5 to 2.4 s. | None later than 2 s after the power, or 0.5 s after other faults |
-| `random-workload` | 7 of 240,609 at 4,000/s; up to 0.05% in the simulator. Runs on an overloaded machine missed up to 151,094. | 0.01% at 40,000/s |
-| `replacements.toml` | No miss in 2.4 million, in one run | Three runs |
-| `quorate-simulator sweep` | 17 uncontested misses in 180 scenarios with two faults | None |
+| **`restart-without-margin.toml`, worse than 0.4.0** | 8,957 and 16,904 missed with a quorum, and the executor was ready after 2.3 and 7.1 s. [Two causes](restart-without-margin.md) are fixed; the rest is not traced. | None, as in 0.4.0, which was ready in 1.1 to 2.8 s |
+| `empty-disk.toml` | 130 and 126 of 879,219 missed, which is not traced. The slowest of its three restarts took 9.2 s. | 3 s, and no miss |
+| `outages.toml` | 7,001 of 2.4 million missed with a quorum. Power returns in 1.5 s, and one run missed 3,132 in the third second. | None later than 2 s after the power, or 0.5 s after other faults |
+| `replacements.toml` | No miss in two runs on two commits | Three runs |
+| `gray-failures.toml`, `all-disks-slow.toml` | No miss in one run each; 27 and 22 missed on an earlier commit, while the host withheld 2.5 vCPUs | None |
+| The history's copy | 0.87 million outcomes/s beside 100 million | 2 million |
+| `random-workload` | 7 of 240,609 at 4,000/s on an earlier commit; not run at 40,000/s on a quiet machine | 0.01% at 40,000/s |
+| Separate machines | A restart takes 2.8 to 7.5 s, and up to 8.6 s after a power loss of all. Copies between regions take 1 to 7.7 s, which is not traced. | 2 s |
+| `quorate-simulator sweep` | 17 uncontested misses in 180 scenarios with two faults, on an earlier commit | None |
 
-An executor that loses its disk after all its peers were replaced needs `quorate apply`. The other rows of the known issues are unchanged. No container engine has built the image or run a pod.
+An executor that loses its disk after all its peers were replaced needs `quorate apply`. No container engine has built the image or run a pod.
 
 ## Groups
 
 | Measure | Now | Target |
 | --- | --- | --- |
-| Four groups on separate machines | 500,000/s missed 0.03, 5.8 and 15%; 400,000/s missed 0, 0 and 2.2% | No miss at 500,000/s |
+| Four groups on separate machines | 500,000/s missed 7 intents, 0.3, 14, 20 and 34%, following the CPU time that the hosts withheld | No miss |
 | CPU time per intent with 1, 2 and 4 groups on one machine | 157, 149 and 114 us | Within 10% |
 | An executor's CPU time with 20 groups | 27% more | 20% |
 | **The handover** | **Not built.** [Its entry](handover.md) has a model of the source's rules, and ten remaining steps. | |
 
-Forwarding's CPU time is not measured. A group that is down during `quorate stop` returns without it.
-
 ## Solana
 
-- Under Tower with forks, 11 to 23% of transfers got only 503s beside streams and keepers, against 4% without; not traced, and not run again after the last fix.
-- `ledger.watch` subscribes to all account writes, whose cost at a provider is unknown. `watched_accounts` still needs a restart. The keeper's figures are from a debug build on a busy machine.
-- A takeover after a failed ingress waits for the cluster's lifetime, not the request's.
+- Under Tower with forks and streams, 0.1, 18 and 16% of the transfers got only 503s at load averages of 90, 160 and 230, against none without streams. The plugin's share of that is not isolated.
+- `ledger.watch` subscribes to all account writes, whose cost at a provider is unknown. `watched_accounts` needs a restart.
+- Strategies that fire just after `dev` has started can get 503 for a few seconds.
 - The certificate for leaders was not tried against Frankendancer. No test in CI migrates a Solana cluster, or an executor with a DNS name.
 
 ## Checks that are weaker than they were
 
-- The operators' procedures run with a window of 3 s instead of 1 s in CI, and the `dev` tests repeat after `stale_feed` and `no_quorum`. `scripts/check-long procedures` keeps 1 s, and has not been run.
-- The API tests' window of 1.5 s can fail under a stall of that length, and the Solana tests fail on a starved machine.
-- After a cap changes in a seed, the export check ignores charges that no export shows, and the sums' check is weaker.
-- The bound on signers per intent in an overload is 4.0; it was an expected failure at 3.8. Two deterministic overload tests pass narrowly, so run them after each change of policy.
-- Two Solana tests excuse a transient refusal beside a measured stall. The checker excuses a send whose system call began in time and then stalled, unless many did.
-- `TestCluster::submit` repeats after `no_quorum` without a count. The cold start of 7 s is not tested on `global`.
-- `scripts/check-long` and `models/check-models` were never run whole. The tests were not run on two cores.
-- All 114 mutations were detected on 5b014e36, in 627 s. The fixes of seeds 2027122162 and 2027137250 came later, and one edited `hidden-intent-released`.
+- The simulator's last probe excuses a cap that stays unchecked after an outage past the retention. Its export check skips rows with `has_lost_request`, and is inexact while the executors' caps differ.
+- The API, SDK and interoperability tests have windows of 10 s, and the operators' procedures 3 s instead of 1 s, so they bound no latency. An API test's pin still goes stale under a stall of 1.6 s.
+- The Solana tests do not count a transient refusal beside a measured stall of the validator. The checker excuses a send whose system call began in time and then stalled, unless many did.
+- The bound on signers per intent in an overload is 4.0; it was an expected failure at 3.8. `short_window_does_not_congest…` passes by one byte, so run it after each change of the wire format.
+- The new admission rule and the wait for starts have tests, but no mutation. The cold start of 7 s is not tested on `global`.
+- No test fails without the rule `has_backlog` in `build_plan.rs`, and the simulator lands no less without it. The probe's excuse counts one executor's downtime, not a quorum's.
+- **The tests did not all pass in one run on two cores.** In four parallel runs of two cores each, one interoperability test got a transient 503 and one generated table was stale. Both are fixed, but were not run there again. The Solana and upgrade suites were left out.
+- `scripts/check-long` was never run whole. Of the 149 cases of `models/check-models`, the first 36 to finish passed in 11 minutes on 8 busy cores, and the rest were not run. Its audits and its procedures with a window of 1 s were not run.
+- All 132 mutations were detected on 3bf065c3, which precedes three changes to the core.
 
 ## Independent checks
 
-One independent tester (a model) checked five recorded histories of 47,000 to 137,000 intents, the last on 5b014e36. They had clones, rollbacks, wipes, caps, replacements and groups, and no double landing,
-changed answer or exceeded cap. It also migrated a loaded cluster of 0.4.0, and ran the Python and TypeScript programs of its docs. A second one reviewed the changes, and found the differing pins.
+On the final core, an independent tester (a model) checked 16 recorded histories with 221,591 intents and 3, 5 and 7 executors. They had clones, rollbacks, wipes, caps, replacements and groups, and no double landing, changed answer,
+false alarm or exceeded cap. It also migrated a loaded cluster of 0.4.0, and ran the Python, TypeScript and Rust programs of that release's docs. The `outcomes` command of 0.4.0 prints every row of the result, but exits with 3.
 
-Of the 14 report scripts, ten pass as they are, and the three on held intents once they resend after `no_quorum`. `default_pin_hides_trigger` passed three runs of six. The others failed in its setup, because
-strategies that fire just after `dev` has started on Solana can get `pin_unavailable`.
+Of the 14 report scripts, 11 pass as they are. The three on held intents pass once they resend after `no_quorum`. The simulator's `default_pin_leaves_the_id_unused_until_a_retry_after_the_outage_lands_it` replaces two of them, and
+`intent_with_a_pending_answer_survives_a_power_loss_of_its_isolated_ingress` the third.
 
-Two small finds are open: during a stop, a forwarded call can get `pending` instead of `stopped`, and a forwarded call's refusal can have the reason `window_passed`.
-No tester has tried high rates, separate machines, Tower, groups or replacements on Solana, price ladders, three or seven executors, or the fixes of seeds 2027122162 and 2027137250.
+Only earlier commits of that day got floods (6.7 million intents), thefts, price ladders, groups and replacements on Solana, and a review of the changes. No independent tester has tried separate machines, rolling upgrades, containers, or a retention that drops segments.

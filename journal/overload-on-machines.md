@@ -135,3 +135,4 @@ Whether the tunnel, the pacing or a starved background thread slows the copies w
 
 `executors_with_a_backlog_do_not_replace_each_other_in_an_overload` expected one seed to land over 62%, and got 61.1% after an unrelated byte was added to outcomes. The new admission was the first suspect.
 But seeds 41 to 46 landed 61.0 to 70.5% before it (mean 65.7), and 61.1 to 71.2% after it (mean 66.5). The test now expects a mean of over 63% in four seeds, the failing one among them, and bounds the signers in each.
+An independent tester (a model) then removed the two rules that the test was named for, and 66.7 to 68.5% landed. So it checks the throughput and the signers, and is now named for those.

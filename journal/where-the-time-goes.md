@@ -363,3 +363,25 @@ New York's p99 at 140,000/s without caps rose from the 62 to 65 ms of cf0d7f7f t
 | `many-bots.toml` | 0.5.0 | 20.2, 19.5, 20.8 | 60, 61, 59 | Nothing missed from second 11 on, which includes the kill. The testbed took 126 us per intent. |
 
 Only seconds 5 to 12 of `surge.toml` have misses. Admission rejected over 98% of the misses of each run of 0.5.0.
+
+## With AVX-512: 7b7d74a6
+
+Release builds on 32 otherwise idle Zen 5 vCPUs, with the eight-lane signer. 0.5.0 ran with caps, and 0.4.0 without. The host withheld under 1 vCPU, except for 1.8 in the probe at 220,000/s. No run had a violation.
+
+Single probes of `capacity.toml` for 5 s chose the rates:
+
+| | Rate | Missed | The busiest executor, us |
+| --- | --- | --- | --- |
+| 0.4.0 | 140,000; 180,000 | 0; 10.4% | 33; 32 |
+| 0.5.0 | 220,000; 260,000; 300,000 | 0; 0.4%; 6.1% | 19; 15; 16 |
+
+Three rounds then alternated between the releases:
+
+| Workload | Missed | p99 above the floor in the worst run, ms | The busiest executor, us |
+| --- | --- | --- | --- |
+| 0.4.0, 140,000/s for 30 s | 0; 0; 0 | 22 / 21 / 26 | 33 |
+| 0.5.0, 220,000/s for 30 s | 18,817 of 6.6 million; 0; 0 | 64 / 42 / 115 | 18 to 19 |
+| 0.4.0, `surge.toml` | 26.5; 30.4; 31.8% | | 31 to 33 |
+| 0.5.0, `surge.toml` | 10.0; 9.0; 1.0% | | 28 to 31 |
+
+The 18,817 missed in seconds 17 and 18, and are not traced. 0.4.0 was not run between 140,000 and 180,000/s, so the gain in the rate is 1.2 to 1.6 times, against a target of 2.

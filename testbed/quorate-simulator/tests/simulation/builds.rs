@@ -31,7 +31,7 @@ fn backups_stay_deferred_in_bursts() {
 }
 
 #[test]
-fn executors_with_a_backlog_do_not_replace_each_other_in_an_overload() {
+fn overload_keeps_its_throughput_with_few_signers() {
     let measure_landed_share = |seed| {
         let report = run_seeded_timeline(seed, SETTINGS, "global", 3, "[[phase]]\nrate = 150000");
         let figures = report.sum_figures();
@@ -40,7 +40,7 @@ fn executors_with_a_backlog_do_not_replace_each_other_in_an_overload() {
         assert!(report.signers_per_intent / admitted_share < 4.0, "too many signers with seed={seed}:\n{report}");
         1.0 - figures.get_missed_count() as f64 / figures.intent_count as f64
     };
-    // The two in us-east limit the throughput. If each also builds for the other, under 59% land. Single runs differ by 10 points.
+    // The two in us-east limit the throughput. Single runs differ by 10 points.
     let shares: Vec<f64> = (41..45_u64).into_par_iter().map(measure_landed_share).collect();
     assert!(shares.iter().sum::<f64>() / shares.len() as f64 > 0.63, "shares={shares:?}");
 }
