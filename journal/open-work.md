@@ -94,9 +94,9 @@ An executor that loses its disk after all its peers were replaced needs `quorate
 - The bound on signers per intent in an overload is 4.0; it was an expected failure at 3.8. `short_window_does_not_congest…` passes by one byte, so run it after each change of the wire format.
 - The new admission rule and the wait for starts have tests, but no mutation. The cold start of 7 s is not tested on `global`.
 - No test fails without the rule `has_backlog` in `build_plan.rs`, and the simulator lands no less without it. The probe's excuse counts one executor's downtime, not a quorum's.
-- **The tests did not all pass in one run on two cores.** In four parallel runs of two cores each, one interoperability test got a transient 503 and one generated table was stale. Both are fixed, but were not run there again. The Solana and upgrade suites were left out.
+- On two cores the suites passed in separate runs, partly before the last fixes, and the interoperability and unit suites only after a fix each. The Solana and upgrade suites were not run there.
 - `scripts/check-long` was never run whole. Of the 149 cases of `models/check-models`, the first 36 to finish passed in 11 minutes on 8 busy cores, and the rest were not run. Its audits and its procedures with a window of 1 s were not run.
-- All 132 mutations were detected on 3bf065c3, which precedes three changes to the core.
+- All 133 mutations are detected on the final core.
 
 ## Independent checks
 
