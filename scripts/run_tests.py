@@ -44,6 +44,7 @@ BATCH_SIGNER = get_cargo_options("batch-signer")
 BUILD = Job(
     "build", "scripts/install-nextest && cargo fetch --locked && cargo build --locked --workspace --all-targets"
 )
+RELEASE = Job("previous-release", "scripts/build-previous-release 0.5.0")
 PACKAGES = Job("packages", "scripts/install-dev-dependencies")
 VALIDATOR = Job("validator", "[[ -n ${SOLANA_TEST_VALIDATOR:-} ]] || scripts/install-solana-validator")
 PLUGIN = Job("geyser-plugin", "[[ -n ${SOLANA_GEYSER_PLUGIN:-} ]] || scripts/install-geyser-plugin")
@@ -83,7 +84,7 @@ class Suite:
 SUITES = [
     Suite("solana", f"{SOLANA_PYTEST} -m 'not streams'", SOLANA_PREREQUISITES, PYTEST_SHARD, 4, VALIDATOR_CORE_COUNT),
     Suite("streams", f"{SOLANA_PYTEST} -m streams", SOLANA_PREREQUISITES, PYTEST_SHARD, 2, VALIDATOR_CORE_COUNT),
-    Suite("upgrade", f"env CARGO_BUILD_JOBS={min(8, CORE_COUNT)} {NEXTEST} -E '{UPGRADE_TESTS}'", [BUILD]),
+    Suite("upgrade", f"env CARGO_BUILD_JOBS={min(8, CORE_COUNT)} {NEXTEST} -E '{UPGRADE_TESTS}'", [BUILD, RELEASE]),
     Suite("audit", ".venv/bin/python tests/audit/run_audit.py", [BUILD, PACKAGES]),
     Suite(
         "simulator",

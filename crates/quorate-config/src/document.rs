@@ -4,7 +4,7 @@ use quorate_api::config::public_document::{PublicDocument, PublicGroup, PublicMe
 use quorate_rules::DocumentId;
 use quorate_transaction::{Limits, WatchRule};
 use quorate_types::{GroupId, MAX_GROUP_COUNT, PartitionMap, Slot};
-use quorate_wire::ClusterVersion;
+use quorate_wire::{ClusterVersion, VersionSchedule};
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::{CertificateHash, format_machine_name};
@@ -165,9 +165,8 @@ impl ClusterDocument {
         self.limits.validate().map_err(ConfigError::from_message)
     }
 
-    /// Returns the version whose transaction bytes a request with `pinned_slot` gets.
-    pub fn get_transaction_version(&self, pinned_slot: Slot) -> ClusterVersion {
-        ClusterVersion(self.cluster_version.0 - u8::from(pinned_slot < self.cluster_version_slot))
+    pub fn get_versions(&self) -> VersionSchedule {
+        VersionSchedule { active: self.cluster_version, first_slot: self.cluster_version_slot }
     }
 
     pub fn find_group(&self, executor_name: &str) -> Option<&Group> {

@@ -164,6 +164,6 @@ fn directory_signs_no_cluster_version_that_this_binary_cannot_read() {
         "this binary supports",
     );
     directory.set_cluster_version(ClusterVersion::NEWEST, 9).unwrap();
-    let versions = [8, 9].map(|slot| directory.get_document().get_transaction_version(slot).0);
+    let versions = [8, 9].map(|slot| directory.get_document().get_versions().get_version_at(slot).0);
     assert_eq!(versions, [ClusterVersion::NEWEST.0 - 1, ClusterVersion::NEWEST.0]);
 }

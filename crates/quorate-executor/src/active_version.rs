@@ -10,7 +10,7 @@ pub fn get_active_version() -> ClusterVersion {
     ClusterVersion(ACTIVE_VERSION.load(Ordering::Relaxed))
 }
 
-/// The data directory must have the document that names `version`, so that an older binary fails before it opens the log.
+/// The data directory must have a document or a log record of `version`, so that an older binary fails before it writes.
 pub fn raise_active_version(version: ClusterVersion) {
     ACTIVE_VERSION.fetch_max(version.0, Ordering::Relaxed);
 }

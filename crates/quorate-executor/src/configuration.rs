@@ -113,7 +113,8 @@ pub fn store_document(config: &ExecutorConfig) -> Result<(), ConfigError> {
 }
 
 pub fn convert_document(document: &SignedDocument) -> Arc<HeldDocument> {
-    Arc::new(HeldDocument { lineage: document.get_lineage().clone(), bytes: document.to_text().into_bytes() })
+    let (lineage, versions) = (document.get_lineage().clone(), document.get_versions());
+    Arc::new(HeldDocument { lineage, versions, bytes: document.to_text().into_bytes() })
 }
 
 /// The thread that changes the [`ActiveConfiguration`].

@@ -95,7 +95,7 @@ fn open_log(directory: &DataDirectory, listener: &(impl LogListener + Clone + Sy
     }
     let salvaged = salvage_log(directory)?;
     // The gap may hide every later persistent state. Any other discarded record would count twice.
-    let discarded = salvaged.discarded.iter().filter_map(|bytes| LogRecord::decode(bytes).ok());
+    let discarded = salvaged.discarded.iter().filter_map(|bytes| crate::log_codec::decode_record(bytes).ok());
     let mut records = Vec::from_iter(discarded.filter(is_persistent_state).last());
     let before_gap = decode_records(&salvaged.before_gap)?;
     let discarded_fingerprint =

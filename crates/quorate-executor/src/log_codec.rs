@@ -4,9 +4,9 @@ use std::cell::RefCell;
 
 use anyhow::Context;
 use quorate_storage::{DeltaCodec, MAX_RECORD_BYTES, RecordBatch};
-use quorate_wire::LogRecord;
+use quorate_wire::{DecodeError, LogRecord};
 
-use crate::active_version::get_active_version;
+use crate::active_version::{get_active_version, raise_active_version};
 
 /// A plain record starts with the cluster version, and a fingerprint with zero.
 const RUN_TAG: u8 = u8::MAX;
@@ -45,15 +45,24 @@ pub fn encode_records(mut records: &[LogRecord], batch: &mut RecordBatch) {
     }
 }
 
+/// Activates the record's version, so that no rewrite of the log has an earlier format, whatever document the start has found.
+pub fn decode_record(bytes: &[u8]) -> Result<LogRecord, DecodeError> {
+    let (version, record) = LogRecord::decode_with_version(bytes)?;
+    if version > get_active_version() {
+        raise_active_version(version);
+    }
+    Ok(record)
+}
+
 /// Appends the records that `bytes` holds to `records`.
 pub fn decode_records(bytes: &[u8], records: &mut Vec<LogRecord>) -> anyhow::Result<()> {
     let Some(mut input) = bytes.strip_prefix(&[RUN_TAG]) else {
-        records.push(LogRecord::decode(bytes)?);
+        records.push(decode_record(bytes)?);
         return Ok(());
     };
     let mut codec = DeltaCodec::default();
     while !input.is_empty() {
-        records.push(LogRecord::decode(codec.unpack_value(&mut input).context("a run of records is truncated")?)?);
+        records.push(decode_record(codec.unpack_value(&mut input).context("a run of records is truncated")?)?);
     }
     Ok(())
 }

@@ -51,7 +51,7 @@ use quorate_recovery::{RecoveryState, Replay};
 use quorate_rules::FeePayerLists;
 use quorate_spending::SpendingMeter;
 use quorate_types::{BlockTime, MAX_PIN_AGE_SLOTS, Slot};
-use quorate_wire::{Cluster, UnfinishedIntent, View};
+use quorate_wire::{Cluster, UnfinishedIntent, VersionSchedule, View};
 pub use router::{FrameRouter, Task};
 pub use worker::{ShardLoad, ShardWorker};
 
@@ -115,6 +115,7 @@ pub struct Node<D> {
     cluster: current_cluster::CurrentCluster,
     settings: NodeSettings,
     view: ArcSwap<View>,
+    versions: AtomicCell<VersionSchedule>,
     fee_payers: ArcSwap<FeePayerLists>,
     shard_loads: Vec<ShardLoad>,
     /// `None` while this executor has no quorum.
@@ -154,6 +155,7 @@ impl<D: Driver> Node<D> {
             cluster: current_cluster::CurrentCluster::new(cluster),
             settings,
             view: ArcSwap::from_pointee(view),
+            versions: AtomicCell::default(),
             fee_payers: ArcSwap::default(),
             shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
             quorum_path: AtomicCell::new(None),

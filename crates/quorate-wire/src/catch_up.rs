@@ -92,13 +92,15 @@ impl CatchUpFrame {
         writer.flush()
     }
 
-    pub fn read_from(reader: &mut impl Read) -> io::Result<Self> {
+    /// Fails for a frame of a later version than `active`, because its content would reach the log before the document.
+    pub fn read_from(active: ClusterVersion, reader: &mut impl Read) -> io::Result<Self> {
         let mut length_bytes = [0; 4];
         reader.read_exact(&mut length_bytes)?;
         let mut bytes = vec![0; check_frame_length(u32::from_le_bytes(length_bytes) as usize)?];
         reader.read_exact(&mut bytes)?;
         let mut input = &bytes[..];
-        ClusterVersion::decode(&mut input).and_then(|_| decode_value(&mut input)).map_err(io::Error::other)
+        let check = ClusterVersion::decode(&mut input).and_then(|version| version.check_active(active));
+        check.and_then(|()| decode_value(&mut input)).map_err(io::Error::other)
     }
 }
 
@@ -128,15 +130,25 @@ mod tests {
             requests: Vec::new(),
         }]);
         let mut bytes = Vec::new();
-        frame.write_to(ClusterVersion::NEWEST, &mut bytes).unwrap();
+        frame.write_to(ClusterVersion(8), &mut bytes).unwrap();
         assert_eq!(hex::encode(&bytes), format!("1d000000080601{}0101ac02090001000000", "07".repeat(16)));
-        assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
+        assert_eq!(CatchUpFrame::read_from(ClusterVersion::NEWEST, &mut &bytes[..]).unwrap(), frame);
+    }
+
+    #[test]
+    fn frame_of_a_version_that_is_not_active_yet_is_rejected() {
+        let mut bytes = Vec::new();
+        CatchUpFrame::AnnotationRequest.write_to(ClusterVersion::NEWEST, &mut bytes).unwrap();
+        let error = CatchUpFrame::read_from(ClusterVersion::OLDEST, &mut &bytes[..]).unwrap_err().to_string();
+        assert!(error.contains("is not active here yet"), "error={error}");
+        let frame = CatchUpFrame::read_from(ClusterVersion::NEWEST, &mut &bytes[..]).unwrap();
+        assert_eq!(frame, CatchUpFrame::AnnotationRequest);
     }
 
     #[test]
     fn invalid_frames_name_the_cause() {
         for (bytes, expected) in [(&[0xff; 4][..], "length=4294967295"), (&[1, 0, 0, 0, 99], "cluster_version=99")] {
-            let error = CatchUpFrame::read_from(&mut &bytes[..]).unwrap_err().to_string();
+            let error = CatchUpFrame::read_from(ClusterVersion::NEWEST, &mut &bytes[..]).unwrap_err().to_string();
             assert!(error.contains(expected), "error={error}");
         }
     }

@@ -3,12 +3,15 @@
 use quorate_rules::{DocumentId, DocumentLineage};
 use serde::{Deserialize, Serialize};
 
+use crate::VersionSchedule;
+
 pub const MAX_DOCUMENT_BYTES: usize = 1 << 20;
 
 /// A document that the driver has verified, stored and put in force. The core does not read its `bytes`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HeldDocument {
     pub lineage: DocumentLineage,
+    pub versions: VersionSchedule,
     pub bytes: Vec<u8>,
 }
 

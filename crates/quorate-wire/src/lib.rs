@@ -34,7 +34,7 @@ pub use catch_up::CatchUpFrame;
 pub use catch_up_request::{CatchUpReply, CatchUpRequest, Selection, StorePosition, TransferReply, TransferRequest};
 pub use client::{Backup, NodeState, PinGaps, Rejection, Reply};
 pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
-pub use cluster_version::ClusterVersion;
+pub use cluster_version::{ClusterVersion, VersionSchedule};
 pub use condition::{Condition, ConditionEffect, Conditions};
 pub use delivery::{Delivery, Priority};
 pub use document::{DocumentMessage, DocumentReport, HeldDocument, MAX_DOCUMENT_BYTES};
@@ -70,6 +70,8 @@ pub use vote_check::VoteCheck;
 pub enum DecodeError {
     #[error("cluster_version={0}; this binary supports {oldest} to {newest}", oldest = ClusterVersion::OLDEST.0, newest = ClusterVersion::NEWEST.0)]
     Version(u8),
+    #[error("cluster_version={actual} is not active here yet: active={active}")]
+    InactiveVersion { actual: u8, active: u8 },
     #[error("malformed encoding: {0}")]
     Malformed(#[from] postcard::Error),
     #[error("{field}={value} is out of range")]

@@ -46,8 +46,13 @@ impl LogRecord {
         encode_value(&(version, self), output);
     }
 
-    pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
-        ClusterVersion::decode(&mut input)?;
-        decode_value(&mut input)
+    pub fn decode(input: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode_with_version(input).map(|(_, record)| record)
+    }
+
+    /// Also returns the version that was active when the record was written.
+    pub fn decode_with_version(mut input: &[u8]) -> Result<(ClusterVersion, Self), DecodeError> {
+        let version = ClusterVersion::decode(&mut input)?;
+        Ok((version, decode_value(&mut input)?))
     }
 }

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use quorate_rules::{DocumentId, DocumentLineage};
 use quorate_types::{ExecutorIndex, ExecutorSet};
-use quorate_wire::HeldDocument;
+use quorate_wire::{ClusterVersion, HeldDocument, VersionSchedule};
 use rand::Rng;
 
 use crate::environment::Event;
 use crate::executor::Input;
-use crate::{CapSettings, History, World};
+use crate::{CapSettings, History, SECOND, World};
 
 /// Up to two windows of chunks.
 const MAX_DOCUMENT_BYTES: usize = 50_000;
+/// The time from `quorate upgrade finalize` to the first slot of the new version. It is far shorter than the command's.
+const SWITCH_DELAY_US: u64 = 2 * SECOND;
 
 #[derive(Clone, Debug, Default)]
 pub struct DocumentHistory {
@@ -68,6 +70,7 @@ impl World {
     /// Signs a document and offers it to those of `targets` that run, which wait for the members as for `quorate apply`.
     /// The signer has seen every earlier document, except the last one if it `is_outdated`.
     pub fn apply_document(&mut self, targets: ExecutorSet, is_outdated: bool) -> DocumentId {
+        let versions = self.choose_versions();
         let (first, signed) = (DocumentLineage::default(), &self.environment.history.documents.signed);
         let seen = &signed[..signed.len().saturating_sub(is_outdated.into())];
         let parents = Vec::from_iter(seen.iter().map(|document| &document.lineage).chain([&first]));
@@ -77,10 +80,24 @@ impl World {
         let length = 1 + (random.random_range(0..MAX_DOCUMENT_BYTES) >> random.random_range(0..8));
         let bytes = (0..length).map(|offset| if offset == 0 { index } else { (offset % 251) as u8 }).collect();
         let History { documents, cap, .. } = &mut self.environment.history;
-        documents.signed.push(Arc::new(HeldDocument { lineage: DocumentLineage { id, ancestors }, bytes }));
+        documents.signed.push(Arc::new(HeldDocument { lineage: DocumentLineage { id, ancestors }, versions, bytes }));
         documents.caps.push(*cap);
         self.offer_last_document(targets);
         id
+    }
+
+    /// Returns the versions of the next document. Only the first one after the initial one changes them.
+    fn choose_versions(&self) -> VersionSchedule {
+        let settings = self.get_settings();
+        match self.get_history().documents.signed.first() {
+            Some(first) => first.versions,
+            None if settings.finalizes_upgrade && settings.cluster_version < ClusterVersion::NEWEST => {
+                let first_slot =
+                    self.get_history().ledger.get_newest_slot(self.get_time_us()) + SWITCH_DELAY_US / settings.slot_us;
+                VersionSchedule { active: ClusterVersion::NEWEST, first_slot }
+            }
+            None => VersionSchedule { active: settings.cluster_version, first_slot: 0 },
+        }
     }
 
     /// Calls [`World::apply_document`] for a document with `cap`, which later documents keep.

@@ -9,6 +9,7 @@ use quorate_storage::format::BLOCK_BYTES;
 use quorate_storage::{LogOptions, Ticket, create_preloaded_outcome};
 use quorate_types::BlockTime;
 use quorate_types::Outcome;
+use quorate_wire::ClusterVersion;
 use quorate_wire::Coverage;
 use quorate_wire::PersistentState;
 use rand::rngs::StdRng;
@@ -330,4 +331,25 @@ fn open_log_is_searched_for_the_records_of_an_intent() {
     log.sync().unwrap();
     let keys = BTreeSet::from([1, 7].map(|index| create_outcome(index).key));
     assert_eq!(read_log_records(&directory, &keys), records[1..2]);
+}
+
+/// The stored document may be damaged, so only the log can show that the upgrade is final.
+#[test]
+fn rewritten_log_keeps_the_version_of_its_records() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = open_directory(root.path()).unwrap();
+    // The store lacks these outcomes, so the start writes the log again.
+    let persistent_state = PersistentState { outcome_count: 5, ..PersistentState::from_init() };
+    let mut batch = RecordBatch::new();
+    batch.push_with(|bytes| LogRecord::PersistentState(persistent_state.into()).encode(ClusterVersion::NEWEST, bytes));
+    let (log, _) = Log::open(&directory, IgnoringListener).unwrap();
+    log.append_mirrored(&batch);
+    log.sync().unwrap();
+    drop((log, directory));
+
+    drop(open_files(root.path()).unwrap());
+    let (_, batch) = Log::open(&open_directory(root.path()).unwrap(), IgnoringListener).unwrap();
+    let records = batch.iter().filter(|bytes| !is_fingerprint(bytes));
+    let versions = Vec::from_iter(records.map(|bytes| LogRecord::decode_with_version(bytes).unwrap().0));
+    assert!(versions.len() > 1 && versions.iter().all(|&version| version == ClusterVersion::NEWEST), "{versions:?}");
 }

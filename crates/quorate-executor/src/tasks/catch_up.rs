@@ -53,7 +53,7 @@ impl CatchUpStream for FramedStream {
                 return Err(io::Error::other("the ledgers differ"));
             }
         }
-        self.peeked_frame.take().map_or_else(|| CatchUpFrame::read_from(&mut self.stream), Ok)
+        self.peeked_frame.take().map_or_else(|| CatchUpFrame::read_from(get_active_version(), &mut self.stream), Ok)
     }
 }
 

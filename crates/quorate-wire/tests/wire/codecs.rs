@@ -63,7 +63,7 @@ proptest! {
     }
 
     #[test]
-    fn other_format_version_is_rejected(version in 9..=u8::MAX, mut bytes: Vec<u8>) {
+    fn other_format_version_is_rejected(version in quorate_wire::ClusterVersion::NEWEST.0 + 1..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
         prop_assert_eq!(LogRecord::decode(&bytes), Err(DecodeError::Version(version)));
         let error = DecodeError::Version(version);

@@ -297,6 +297,7 @@ pub fn encode_frame(frame: &Frame) -> Vec<u8> {
     collect_bytes(|bytes| frame.encode(bytes))
 }
 
+/// The vectors are those of release 0.5.0, which reads these bytes during a rolling upgrade and after a rollback.
 #[test]
 fn encodings_match_the_golden_vectors() {
     let mut encodings = Vec::new();
@@ -307,7 +308,7 @@ fn encodings_match_the_golden_vectors() {
     }
     let progress = PersistentState { epochs: EPOCHS, stops: create_stop_history(), ..PersistentState::default() };
     for record in list_log_records().into_iter().chain([LogRecord::PersistentState(Box::new(progress))]) {
-        let bytes = collect_bytes(|bytes| record.encode(quorate_wire::ClusterVersion::NEWEST, bytes));
+        let bytes = collect_bytes(|bytes| record.encode(quorate_wire::ClusterVersion(8), bytes));
         assert_eq!(LogRecord::decode(&bytes), Ok(record));
         encodings.push(("log_record", bytes));
     }

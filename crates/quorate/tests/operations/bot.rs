@@ -50,10 +50,15 @@ pub struct Bot {
 impl Bot {
     /// Fires the ids `NAME/0`, `NAME/1`, …
     pub async fn start(name: &'static str, options: ClientOptions) -> Self {
-        let client = Client::connect(options).await.unwrap();
+        Self::start_redundant(name, [options]).await
+    }
+
+    /// Fires each id through one client for each of `options`. The history has every call.
+    pub async fn start_redundant(name: &'static str, options: impl IntoIterator<Item = ClientOptions>) -> Self {
+        let clients = futures::future::try_join_all(options.into_iter().map(Client::connect)).await.unwrap();
         let (stop_sender, mut stop_receiver) = oneshot::channel();
         let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
-        let own_client = client.clone();
+        let own_client = clients[0].clone();
         let task = tokio::spawn(async move {
             let period = Duration::from_secs(1) / read_setting("QUORATE_TEST_RATE", DEFAULT_RATE_PER_S);
             let (mut interval, mut calls) = (tokio::time::interval(period), JoinSet::new());
@@ -64,9 +69,11 @@ impl Bot {
                 }
                 interval.tick().await;
                 let intent = create_intent(&format!("{name}/{}", calls.len()), calls.len());
-                let answer = client.submit(&intent);
+                let answers = futures::future::join_all(clients.iter().map(|client| client.submit(&intent)));
                 let result_sender = result_sender.clone();
-                calls.spawn(async move { result_sender.send((intent, answer.await)).unwrap() });
+                calls.spawn(async move {
+                    answers.await.into_iter().for_each(|answer| result_sender.send((intent.clone(), answer)).unwrap());
+                });
             }
             calls.join_all().await;
         });

@@ -79,7 +79,12 @@ impl Deployment {
 
     /// `last_address` moves the last executor from 127.0.0.1. With another IP address, its API has no TLS.
     pub async fn start_with(last_address: Option<&str>) -> Self {
-        let mut deployment = Self::create(last_address).await;
+        Self::start_release(BINARY.as_ref(), last_address).await
+    }
+
+    /// Runs `quorate init`, the ledger and the executors with `binary`.
+    pub async fn start_release(binary: &Path, last_address: Option<&str>) -> Self {
+        let mut deployment = Self::create_release(binary, last_address).await;
         for (index, name) in EXECUTOR_NAMES.into_iter().enumerate() {
             deployment.copy_configuration(index);
             let formatted_directory = deployment.get_path(&format!("cluster/data/{name}"));
@@ -92,9 +97,13 @@ impl Deployment {
 
     /// Runs `quorate init` and starts the ledger.
     pub async fn create(last_address: Option<&str>) -> Self {
+        Self::create_release(BINARY.as_ref(), last_address).await
+    }
+
+    async fn create_release(binary: &Path, last_address: Option<&str>) -> Self {
         let (_permit, directory) = (ClusterPermit::acquire().await, tempfile::tempdir().unwrap());
         let (ports, executors) = (PortAllocator::new(directory.path()), Default::default());
-        let (installed_binary, operator_binary) = (BINARY.into(), BINARY.into());
+        let (installed_binary, operator_binary) = (binary.into(), binary.into());
         let mut deployment = Self {
             executors,
             ledger: None,
@@ -134,7 +143,7 @@ impl Deployment {
              --rpc-address 127.0.0.1:0 --account-count {ACCOUNT_COUNT} --body-limit-bytes 0 --verifier-count 1 \
              --slot-ms {SLOT_MS}"
         );
-        deployment.ledger = Some(deployment.spawn_process(BINARY.as_ref(), "ledger", &arguments));
+        deployment.ledger = Some(deployment.spawn_process(binary, "ledger", &arguments));
         fs::create_dir(deployment.get_path("var")).unwrap();
         deployment
     }

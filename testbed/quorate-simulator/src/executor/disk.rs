@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use quorate_types::{IntentKey, Outcome, OutcomeFilter, Slot};
-use quorate_wire::{Damaged, LogRecord};
+use quorate_wire::{ClusterVersion, Damaged, LogRecord};
 use rand::Rng;
 
 use crate::RollbackScope;
@@ -22,9 +22,9 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn append_record(&mut self, record: &LogRecord) {
+    pub fn append_record(&mut self, version: ClusterVersion, record: &LogRecord) {
         let mut bytes = Vec::with_capacity(128);
-        record.encode(quorate_wire::ClusterVersion::NEWEST, &mut bytes);
+        record.encode(version, &mut bytes);
         self.records.push(bytes);
     }
 

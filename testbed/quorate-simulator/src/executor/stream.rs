@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::{Either, select};
 use quorate_recovery::CatchUpStream;
-use quorate_wire::{CatchUpFrame, Clock};
+use quorate_wire::{CatchUpFrame, Clock, ClusterVersion};
 
 use super::Input;
 use super::driver::{Output, SimulatedDriver};
@@ -18,22 +18,25 @@ use crate::environment::{Environment, Event, MachineIndex, to_executor_index};
 
 const RECEIVE_TIMEOUT_US: u64 = 2 * SECOND;
 
+/// A frame, and the active version of its sender.
+type VersionedFrame = (ClusterVersion, CatchUpFrame);
+
 /// One direction of a connection. A frame of `None` closes it.
 #[derive(Clone)]
 pub(crate) struct Pipe {
     source: MachineIndex,
     destination: MachineIndex,
-    sender: UnboundedSender<Option<CatchUpFrame>>,
+    sender: UnboundedSender<Option<VersionedFrame>>,
     /// The simulated time at which the last frame arrives, or `None` once a frame is lost.
     arrival_us: Rc<Cell<Option<u64>>>,
 }
 
-pub(crate) struct StreamOutput(Pipe, Option<CatchUpFrame>);
+pub(crate) struct StreamOutput(Pipe, Option<VersionedFrame>);
 
 impl StreamOutput {
     /// Schedules the frame's arrival after that of the earlier ones, unless the link is or was cut.
     pub fn send(self, environment: &mut Environment) {
-        if let Some(CatchUpFrame::Offer { keys, .. }) = &self.1 {
+        if let Some((_, CatchUpFrame::Offer { keys, .. })) = &self.1 {
             environment.history.listed_key_count += keys.len();
         }
         let pipe = &self.0;
@@ -57,7 +60,7 @@ impl StreamOutput {
 /// One end of a connection, before a process uses it.
 pub(crate) struct Socket {
     pipe: Pipe,
-    receiver: UnboundedReceiver<Option<CatchUpFrame>>,
+    receiver: UnboundedReceiver<Option<VersionedFrame>>,
 }
 
 impl Socket {
@@ -80,6 +83,10 @@ impl Socket {
 pub(super) struct SimulatedStream(pub Socket, pub SimulatedDriver);
 
 impl SimulatedStream {
+    fn get_active_version(&self) -> ClusterVersion {
+        self.1.get_machine().disk.document.versions.active
+    }
+
     pub fn close(self) {
         self.1.push_output(Output::Stream(StreamOutput(self.0.pipe, None)));
     }
@@ -87,14 +94,15 @@ impl SimulatedStream {
 
 impl CatchUpStream for SimulatedStream {
     async fn send_frame(&mut self, frame: CatchUpFrame) -> io::Result<()> {
-        self.1.push_output(Output::Stream(StreamOutput(self.0.pipe.clone(), Some(frame))));
+        self.1.push_output(Output::Stream(StreamOutput(self.0.pipe.clone(), Some((self.get_active_version(), frame)))));
         Ok(())
     }
 
     async fn receive_frame(&mut self) -> io::Result<CatchUpFrame> {
-        match select(self.0.receiver.next(), pin!(self.1.sleep(RECEIVE_TIMEOUT_US))).await {
-            Either::Left((frame, _)) => frame.flatten().ok_or(io::ErrorKind::UnexpectedEof.into()),
-            Either::Right(_) => Err(io::ErrorKind::TimedOut.into()),
-        }
+        let (version, frame) = match select(self.0.receiver.next(), pin!(self.1.sleep(RECEIVE_TIMEOUT_US))).await {
+            Either::Left((frame, _)) => frame.flatten().ok_or(io::ErrorKind::UnexpectedEof)?,
+            Either::Right(_) => return Err(io::ErrorKind::TimedOut.into()),
+        };
+        version.check_active(self.get_active_version()).map(|()| frame).map_err(io::Error::other)
     }
 }

@@ -41,6 +41,8 @@ const CAP_CHANGE_SEED_PERIOD: u64 = 3 * TOKEN_SEED_PERIOD;
 const NO_GRACE_SEED_PERIOD: u64 = 2;
 /// One in this many seeds has cluster documents.
 const DOCUMENT_SEED_PERIOD: u64 = 7;
+/// One in this many seeds begins in the previous cluster version, and one more leaves that with its second document.
+const UPGRADE_SEED_PERIOD: u64 = 5;
 /// One in this many seeds replaces machines.
 const REPLACEMENT_SEED_PERIOD: u64 = 13;
 /// One seed in this many has long phases instead of independent faults.
@@ -93,7 +95,11 @@ impl Scenario {
 
     pub fn generate_without_batches(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
-        let settings = draw_settings(seed, &mut random);
+        let mut settings = draw_settings(seed, &mut random);
+        if seed % UPGRADE_SEED_PERIOD < 2 {
+            settings.cluster_version = quorate_wire::ClusterVersion::OLDEST;
+            settings.finalizes_upgrade = seed % UPGRADE_SEED_PERIOD == 1;
+        }
         let mut generator = Generator {
             executor_count: settings.topology.get_executor_count(),
             region_count: settings.topology.get_region_count(),
