@@ -97,7 +97,9 @@ fn decode_header(caller: &Caller, call: &Call) -> Result<(IntentKey, u64, Priori
     let report_missing_time =
         || ApiError::from_field("triggered_at_ms of a backup", "none", "Unix time in milliseconds");
     let deadline_ms = header.deadline_ms.ok_or_else(report_missing_time)?;
-    Ok((IntentKey::from_intent_id(header.intent_id), deadline_ms, caller.resolve_priority(header.priority)?))
+    // Only the promotion rejects a priority, because it reads the id first.
+    let priority = header.priority.unwrap_or_default().min(caller.record.max_priority);
+    Ok((IntentKey::from_intent_id(header.intent_id), deadline_ms, priority))
 }
 
 /// The backups of one message or datagram. A waiter's id is an index in `calls`.

@@ -122,6 +122,7 @@ impl Service {
         RequestValidator {
             actions: self.engine.load_validator(),
             slot_clock: &self.slot_clock,
+            store: self.engine.get_outcome_store(),
             state: self.get_engine_state(),
             is_overloaded: self.engine.is_overloaded(),
             time_ms: self.engine.get_time_ms(),

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
-use quorate_transaction::ActionValidator;
-use quorate_types::{IntentKey, MAX_LABEL_BYTES, Priority, Request, RequestFlags, RequestMetadata, Slot, TokenId};
+use quorate_storage::{OutcomeStore, Probe};
+use quorate_transaction::{ActionValidator, ErrorClass, encode_body};
+use quorate_types::{IntentKey, MAX_LABEL_BYTES, Request, RequestFlags, RequestMetadata, Slot};
 use quorate_wire::MAX_FEED_LAG_SLOTS;
 use tokio::sync::watch;
 
 use crate::engine::{NodeState, Rejection};
+use crate::tokens::Caller;
 
 /// Estimates how far the ledger may be ahead of the newest slot that the engine has reported.
 pub(crate) struct SlotClock {
@@ -66,25 +67,27 @@ pub(crate) struct RequestValidator<'a> {
     /// How far it may be behind.
     pub max_time_lag_ms: u64,
     pub slot_clock: &'a SlotClock,
+    pub store: &'a OutcomeStore,
 }
 
 impl RequestValidator<'_> {
-    /// `body` is the result of [`ActionValidator::validate_request`] for `intent`.
-    pub fn validate_intent(
-        &self,
-        intent: &Intent,
-        body: Bytes,
-        token: TokenId,
-        priority: Priority,
-    ) -> Result<Request, ApiError> {
-        let bound_slot = self.validate_intent_id(&intent.intent_id)?;
+    /// Applies every check that depends on the token, the configuration, the time or the slots to an intent that has passed
+    /// [`validate_form`]. An earlier copy may have passed them, so the caller must read the id before it gives an error.
+    pub fn validate_intent(&self, intent: &Intent, caller: &Caller) -> Result<Request, ApiError> {
+        let (token, priority) = (caller.usage.token_id, caller.resolve_priority(intent.priority)?);
+        let body = match self.actions.validate_request(&intent.action, &intent.options, &intent.intent_id, token) {
+            // An expired request is refused without a build. A 503 would leave a client's earlier copy in doubt.
+            Err(error) if error.class == ErrorClass::StrategyDisabled && self.has_expired(intent) => {
+                encode_body(&intent.action, &intent.options)?
+            }
+            result => result?,
+        };
+        self.check_cluster_time()?;
+        let bound_slot = parse_intent_id(&intent.intent_id)?;
+        self.check_bound_slot(&intent.intent_id, bound_slot)?;
         let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms.saturating_sub(self.max_time_lead_ms));
-        self.check_trigger_time(triggered_at_ms)?;
+        self.check_trigger_lead(triggered_at_ms)?;
         let pinned_slot = intent.pinned_slot.or(bound_slot).unwrap_or(self.state.pin_slot);
-        if let Some(bound_slot) = bound_slot.filter(|&slot| slot != pinned_slot) {
-            let message = format_args!("pinned_slot: expected {bound_slot}, the slot of the id, got {pinned_slot}");
-            return Err(ErrorCode::InvalidPin.with_message(message));
-        }
         self.check_pin_lead("pinned_slot", pinned_slot)?;
         let key = if intent.is_dry_run {
             let parameters = [triggered_at_ms, pinned_slot, intent.window_ms.into(), token.0.get().into()];
@@ -104,31 +107,37 @@ impl RequestValidator<'_> {
         })
     }
 
-    pub fn has_expired(&self, intent: &Intent) -> bool {
+    fn has_expired(&self, intent: &Intent) -> bool {
         intent.triggered_at_ms.is_some_and(|time_ms| time_ms.saturating_add(intent.window_ms.into()) < self.time_ms)
     }
 
-    /// Returns the slot of a slot-bound id.
+    /// Permits a read of the id. Returns the slot of a slot-bound one.
     pub fn validate_intent_id(&self, intent_id: &str) -> Result<Option<Slot>, ApiError> {
         let bound_slot = parse_intent_id(intent_id)?;
         check_ready(&self.state)?;
-        let Some(slot) = bound_slot else { return Ok(None) };
-        self.check_pin_lead("the slot of intent_id", slot)?;
+        // The newest slot falls behind a stored outcome if the ledger's nodes restart from snapshots.
+        if let Some(slot) = bound_slot
+            && let Err(error) = self.check_pin_lead("the slot of intent_id", slot)
+            && self.store.probe(IntentKey::from_intent_id(intent_id)) == Probe::Absent
+        {
+            return Err(error);
+        }
         Ok(bound_slot)
     }
 
-    /// Fails if an id with `bound_slot` can no longer be started or settled. Its outcome may still be stored.
-    pub fn check_retention(&self, intent_id: &str, bound_slot: Option<Slot>) -> Result<(), ApiError> {
+    /// Fails if an id with `bound_slot` cannot be started or settled now. Its outcome may still be stored.
+    pub fn check_bound_slot(&self, intent_id: &str, bound_slot: Option<Slot>) -> Result<(), ApiError> {
+        let Some(slot) = bound_slot else { return Ok(()) };
         let oldest_slot = self.state.retention_watermark;
-        if bound_slot.is_some_and(|slot| slot < oldest_slot) {
+        if slot < oldest_slot {
             let message = format_args!("intent_id {intent_id:?} is older than the oldest retained slot, {oldest_slot}");
             return Err(ErrorCode::OutsideRetention.with_message(message));
         }
-        Ok(())
+        self.check_pin_lead("the slot of intent_id", slot)
     }
 
     /// Fails while `time_ms` is from a clock that may be wrong, and would give a request a wrong deadline.
-    pub fn check_cluster_time(&self) -> Result<(), ApiError> {
+    fn check_cluster_time(&self) -> Result<(), ApiError> {
         check_ready(&self.state)?;
         self.check_clocks()
     }
@@ -143,14 +152,8 @@ impl RequestValidator<'_> {
         self.check_clocks().map(|()| self.time_ms.saturating_sub(self.max_time_lead_ms))
     }
 
-    fn check_trigger_time(&self, triggered_at_ms: u64) -> Result<(), ApiError> {
+    fn check_trigger_lead(&self, triggered_at_ms: u64) -> Result<(), ApiError> {
         let time_ms = self.time_ms + self.max_time_lag_ms;
-        // Seconds are a thousand times smaller than the present, and microseconds a thousand times larger.
-        if !(MIN_TRIGGERED_AT_MS..MIN_TRIGGERED_AT_MS * 100).contains(&triggered_at_ms) {
-            return Err(ErrorCode::InvalidTimestamp.with_message(format_args!(
-                "triggered_at_ms: expected Unix time in milliseconds, such as {time_ms}, got {triggered_at_ms}"
-            )));
-        }
         if triggered_at_ms > time_ms + MAX_TRIGGER_LEAD_MS {
             return Err(ErrorCode::InvalidTimestamp.with_message(format_args!(
                 "triggered_at_ms: expected at most {MAX_TRIGGER_LEAD_MS} ms after the cluster's time {time_ms}, \
@@ -174,15 +177,35 @@ impl RequestValidator<'_> {
     }
 }
 
-pub(crate) fn validate_window(intent: &Intent) -> Result<(), ApiError> {
+/// Applies the checks that no executor's state affects, so no copy of `intent` can have passed them. Returns the slot of a
+/// slot-bound id. `names_pin` says whether the client set `pinned_slot`.
+pub(crate) fn validate_form(intent: &Intent, names_pin: bool) -> Result<Option<Slot>, ApiError> {
+    validate_window(intent)?;
+    validate_label(intent)?;
+    validate_min_solana_slot(intent, names_pin)?;
+    let bound_slot = parse_intent_id(&intent.intent_id)?;
+    // Seconds are a thousand times smaller than the present, and microseconds a thousand times larger.
+    let has_other_unit = |time_ms: &u64| !(MIN_TRIGGERED_AT_MS..MIN_TRIGGERED_AT_MS * 100).contains(time_ms);
+    if let Some(time_ms) = intent.triggered_at_ms.filter(has_other_unit) {
+        return Err(ErrorCode::InvalidTimestamp.with_message(format_args!(
+            "triggered_at_ms: expected Unix time in milliseconds, which has 13 digits, got {time_ms}"
+        )));
+    }
+    if let Some((bound_slot, pinned_slot)) = bound_slot.zip(intent.pinned_slot).filter(|(bound, pin)| bound != pin) {
+        let message = format_args!("pinned_slot: expected {bound_slot}, the slot of the id, got {pinned_slot}");
+        return Err(ErrorCode::InvalidPin.with_message(message));
+    }
+    Ok(bound_slot)
+}
+
+fn validate_window(intent: &Intent) -> Result<(), ApiError> {
     match intent.window_ms {
         1..=MAX_WINDOW_MS => Ok(()),
         window_ms => Err(ApiError::from_field("window_ms", window_ms, format_args!("1 to {MAX_WINDOW_MS}"))),
     }
 }
 
-/// `names_pin` says whether the client set `pinned_slot`.
-pub(crate) fn validate_min_solana_slot(intent: &Intent, names_pin: bool) -> Result<(), ApiError> {
+fn validate_min_solana_slot(intent: &Intent, names_pin: bool) -> Result<(), ApiError> {
     match intent.min_solana_slot {
         Some(slot) if names_pin || intent.intent_id.starts_with('@') => {
             Err(ApiError::from_field("min_solana_slot", slot, "none with a pinned_slot or a slot-bound id"))
@@ -191,7 +214,7 @@ pub(crate) fn validate_min_solana_slot(intent: &Intent, names_pin: bool) -> Resu
     }
 }
 
-pub(crate) fn validate_label(intent: &Intent) -> Result<(), ApiError> {
+fn validate_label(intent: &Intent) -> Result<(), ApiError> {
     match intent.label.as_ref().map_or(0, String::len) {
         0..=MAX_LABEL_BYTES => Ok(()),
         length => Err(ApiError::from_field(

@@ -4,6 +4,7 @@ mod alerts;
 mod backups;
 mod bad_input;
 mod bodies;
+mod changed_state;
 mod fixture;
 mod forwarding;
 mod grpc;

@@ -21,7 +21,8 @@ async fn max_priority_rejects_a_higher_priority_and_lowers_the_default() {
     for (max_priority, priority, expected_priority) in cases {
         fixture.tokens.records[0].max_priority = max_priority;
         fixture.apply_tokens();
-        let response = fixture.submit(&Intent { priority, ..create_intent("a") }).await;
+        let intent_id = if expected_priority.is_some() { "a" } else { "unused" };
+        let response = fixture.submit(&Intent { priority, ..create_intent(intent_id) }).await;
         let request = fixture.engine.requests.lock().pop().map(|(request, _)| request);
         assert_eq!(request.as_ref().map(|request| request.flags.priority), expected_priority, "{response:?}");
         assert_eq!(get_error(&response), if request.is_some() { (200, "") } else { (403, "missing_scope") });
