@@ -84,6 +84,10 @@ fn parse_ids(text: &str) -> anyhow::Result<Vec<String>> {
     for (line_number, line) in (1..).zip(text.lines()) {
         let intent_id = line.trim_start_matches('\u{feff}');
         if !intent_id.trim().is_empty() && seen_ids.insert(intent_id) {
+            ensure!(
+                !intent_id.contains('\r'),
+                "line {line_number} has a bare carriage return; end lines with LF or CRLF"
+            );
             parse_intent_id(intent_id).with_context(|| format!("line {line_number}"))?;
             intent_ids.push(intent_id.to_owned());
         }
@@ -136,6 +140,7 @@ mod tests {
         let text = "\u{feff}first\r\n  \n\u{feff}second\nfirst\n\na b \n";
         assert_eq!(parse_ids(text).unwrap(), ["first", "second", "a b "]);
         assert_eq!(parse_ids("first\n\n@bad\n").unwrap_err().to_string(), "line 3");
+        assert!(parse_ids("first\rsecond\r").unwrap_err().to_string().contains("carriage return"));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use quorate_types::GroupId;
 
 use super::export_source::{ExportFilter, ExportSource, RowSink};
 use super::groups::{ClusterGroups, UNKNOWN_GROUPS_MESSAGE};
+use super::list_id_variants;
 
 pub struct ClusterExport {
     cluster: ClusterGroups,
@@ -30,9 +31,10 @@ impl ClusterExport {
         let is_known = executor_name.is_none() || cluster.groups.iter().any(|group| find_name(group).is_some());
         ensure!(is_known, "--executor {:?} is not in the cluster", executor_name.unwrap_or_default());
         if let Some(intent_ids) = intent_ids.filter(|intent_ids| !intent_ids.is_empty()) {
-            // The check for white space looks an id up without it.
-            let ids = intent_ids.iter().flat_map(|intent_id| [intent_id.as_str(), intent_id.trim()]);
-            let owners = std::collections::BTreeSet::from_iter(ids.map(|intent_id| cluster.find_owner(intent_id)));
+            // The variants of an unused id are looked up too.
+            let variants = intent_ids.iter().flat_map(|intent_id| list_id_variants(intent_id));
+            let ids = intent_ids.iter().cloned().chain(variants.map(|variant| variant.intent_id));
+            let owners = std::collections::BTreeSet::from_iter(ids.map(|intent_id| cluster.find_owner(&intent_id)));
             cluster.groups.retain(|group| owners.contains(&group.name));
         }
         let select_source = async |group: &ExecutorGroup| {

@@ -6,6 +6,7 @@ mod explanation;
 mod export;
 mod export_source;
 mod groups;
+mod id_variants;
 mod status;
 mod stop;
 mod summary;
@@ -20,6 +21,7 @@ pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote
 pub use export::{ExportFormat, OutcomeWriter};
 pub use export_source::ExportFilter;
 pub use groups::ClusterGroups;
+pub use id_variants::list_id_variants;
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;

@@ -6,6 +6,7 @@ mod commands;
 mod damage;
 mod documents;
 mod epochs;
+mod exported_ids;
 mod exports;
 mod failover;
 mod faults;
