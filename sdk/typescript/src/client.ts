@@ -16,7 +16,7 @@ import { type ClientOptions, findEndpoint, type ResolvedOptions, resolveOptions 
 import { Call, type Kind } from "./routing/call.js";
 import type { Statistics } from "./routing/dispatcher.js";
 import { type ClusterPage, followOutcomes } from "./subscription.js";
-import { checkKeys, checkUint32, checkUint64 } from "./validation.js";
+import { checkKeys, checkSignal, checkUint32, checkUint64 } from "./validation.js";
 
 /** Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest. */
 const CONNECT_GRACE_PERIOD_MS = 1_000;
@@ -42,6 +42,19 @@ export interface SubscribeOptions {
   /** Only the outcomes of the API token with this name pass. */
   readonly token?: string;
   readonly signal?: AbortSignal;
+}
+
+type TokenFilter = Pick<SubscribeOptions, "token">;
+
+function resolveSubscribeOptions(
+  signalOrOptions: AbortSignal | SubscribeOptions | undefined,
+  filter: TokenFilter | undefined,
+): SubscribeOptions {
+  if (signalOrOptions === undefined || signalOrOptions instanceof AbortSignal)
+    return { token: checkKeys("filter", filter ?? {}, ["token"]).token, signal: signalOrOptions };
+  if (filter !== undefined) throw createFieldError("filter", filter, "none after an object of options");
+  const { token, signal } = checkKeys("options", signalOrOptions, ["token", "signal"]);
+  return { token, signal: checkSignal(signal) };
 }
 
 /** One stream to each executor. They keep the process alive until `close`. */
@@ -171,8 +184,14 @@ export class Client {
    *
    * @param cursor "earliest", "latest", or the `nextCursor` of such a page.
    */
-  subscribeOutcomes(cursor = "earliest", options: SubscribeOptions = {}): AsyncGenerator<ClusterPage, void> {
-    const { token, signal } = checkKeys("options", options, ["token", "signal"]);
+  subscribeOutcomes(cursor?: string, options?: SubscribeOptions): AsyncGenerator<ClusterPage, void>;
+  subscribeOutcomes(cursor?: string, signal?: AbortSignal, filter?: TokenFilter): AsyncGenerator<ClusterPage, void>;
+  subscribeOutcomes(
+    cursor = "earliest",
+    signalOrOptions?: AbortSignal | SubscribeOptions,
+    filter?: TokenFilter,
+  ): AsyncGenerator<ClusterPage, void> {
+    const { token, signal } = resolveSubscribeOptions(signalOrOptions, filter);
     const listGroups = () => this.#driver.listGroups();
     const signals = [this.#driver.closeSignal, ...(signal ? [signal] : [])];
     return followOutcomes({ options: this.#options, listGroups, token, signal: AbortSignal.any(signals) }, cursor);

@@ -16,7 +16,7 @@ import type {
 } from "./generated/quorate/v1/status_pb.js";
 import { type ClientOptions, findEndpoint, resolveOptions } from "./options.js";
 import { type Method, ReconnectBackoff, Transport } from "./transport.js";
-import { checkArray, checkBoolean, checkKeys, checkString, checkUint64 } from "./validation.js";
+import { checkArray, checkBoolean, checkKeys, checkSignal, checkString, checkUint64 } from "./validation.js";
 
 const MAX_FIND_COUNT = 1_000;
 
@@ -96,6 +96,7 @@ export class ExecutorClient {
     signal?: AbortSignal,
     filter: OutcomeFilter = {},
   ): AsyncGenerator<OutcomePage, void> {
+    checkSignal(signal);
     const { sinceMs, untilMs, token } = checkKeys("filter", filter, ["sinceMs", "untilMs", "token"]);
     const encodeTime = (field: string, timeMs?: number) =>
       timeMs === undefined ? undefined : BigInt(checkUint64(field, timeMs));

@@ -39,9 +39,17 @@ function decodeAddress(text: string): Uint8Array | undefined {
 export function checkKeys<Value>(field: string, value: Value, expectedKeys: readonly string[]): Value {
   if (typeof value !== "object" || value === null || Array.isArray(value))
     throw createFieldError(field, value, "an object");
+  // The content of a Map, a Promise or an AbortSignal is not in its keys.
+  if (Symbol.toStringTag in value) throw createFieldError(field, value, "a plain object");
   for (const key of Object.keys(value)) {
     if (!expectedKeys.includes(key)) throw createFieldError(field, key, `only the keys ${expectedKeys.join(", ")}`);
   }
+  return value;
+}
+
+export function checkSignal(value: unknown): AbortSignal | undefined {
+  if (value === undefined || value === null) return undefined;
+  if (!(value instanceof AbortSignal)) throw createFieldError("signal", value, "an AbortSignal");
   return value;
 }
 
