@@ -13,6 +13,8 @@ mod socket;
 mod statistics;
 mod stream;
 mod stream_clock;
+mod stream_handshakes;
+mod stream_members;
 mod stream_pacer;
 pub mod wire;
 

@@ -8,7 +8,6 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arc_swap::ArcSwap;
 use quorate_types::ExecutorIndex;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -17,6 +16,8 @@ use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerCo
 use crate::error::TransportError;
 use crate::settings::{PeerSettings, StreamSettings};
 use crate::stream_clock::ClampedClock;
+use crate::stream_handshakes::{HandshakeEntry, Handshakes};
+use crate::stream_members::{PeerIdentity, StreamMembers};
 use crate::stream_pacer::{SharedLinkLoads, StreamPacer};
 
 /// Bytes that wait in the kernel would leave at TCP's rate instead of the pacer's.
@@ -28,7 +29,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 pub struct StreamEndpoint {
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
-    members: Arc<ArcSwap<Vec<PeerSettings>>>,
+    members: Arc<StreamMembers>,
     server_name: &'static str,
     link_loads: SharedLinkLoads,
     own_index: ExecutorIndex,
@@ -51,7 +52,7 @@ impl StreamEndpoint {
         Ok(Self {
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
-            members: Arc::new(ArcSwap::from_pointee(settings.executors)),
+            members: Arc::new(StreamMembers::new(settings.executors)),
             server_name: settings.server_name,
             link_loads,
             own_index: settings.own_index,
@@ -59,9 +60,9 @@ impl StreamEndpoint {
         })
     }
 
-    /// Applies to the later connections of every clone.
+    /// Applies to every clone, and ends the open streams of the certificates that it replaces.
     pub fn set_members(&self, executors: Vec<PeerSettings>) {
-        self.members.store(Arc::new(executors));
+        self.members.set_executors(executors);
     }
 
     /// Binds `listen.catch_up`.
@@ -72,21 +73,21 @@ impl StreamEndpoint {
             address,
             error,
         })?;
-        Ok(StreamListener { listener, endpoint: self.clone() })
+        Ok(StreamListener { listener, endpoint: self.clone(), handshakes: Arc::default() })
     }
 
     /// Connects to `peer`. `timeout` applies to the TCP connection, to the handshake, and to each read and write.
     pub fn connect(&self, peer: ExecutorIndex, timeout: Duration) -> io::Result<PeerStream> {
-        let address = self.members.load()[peer]
+        let address = self.members.get_executors()[peer]
             .catch_up_address
             .ok_or_else(|| io::Error::other("the name of catch_up_address is unresolved"))?;
-        let socket = TcpStream::connect_timeout(&address, timeout)?;
+        let socket = Arc::new(TcpStream::connect_timeout(&address, timeout)?);
         let server_name = self.server_name.try_into().map_err(io::Error::other)?;
         let connection = ClientConnection::new(self.client_config.clone(), server_name).map_err(io::Error::other)?;
         let stream = self.run_handshake(connection.into(), socket, timeout)?;
-        if stream.peer != peer {
-            let members = self.members.load();
-            let (actual, expected) = (&members[stream.peer].name, &members[peer].name);
+        if stream.get_peer() != peer {
+            let members = self.members.get_executors();
+            let (actual, expected) = (&members[stream.get_peer()].name, &members[peer].name);
             let message = format!("catch_up_address {address} reaches executor {actual}; expected {expected}");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
@@ -96,13 +97,13 @@ impl StreamEndpoint {
     fn run_handshake(
         &self,
         mut connection: Connection,
-        socket: TcpStream,
+        socket: Arc<TcpStream>,
         timeout: Duration,
     ) -> io::Result<PeerStream> {
         socket.set_nodelay(true)?;
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        socket2::SockRef::from(&*socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         // With CUBIC, random loss on a long path makes a copy slower than new outcomes arise. The kernel may lack BBR.
-        _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr");
+        _ = socket2::SockRef::from(&*socket).set_tcp_congestion(b"bbr");
         socket.set_write_timeout(Some(timeout))?;
         let mut limited_socket = DeadlineSocket { socket: &socket, deadline: Instant::now() + timeout };
         while connection.is_handshaking() || connection.wants_write() {
@@ -110,8 +111,8 @@ impl StreamEndpoint {
         }
         socket.set_read_timeout(Some(timeout))?;
         let hash = connection.peer_certificates().and_then(<[_]>::first).map(hash_certificate);
-        let peer = self.members.load().iter().position(|member| Some(member.certificate_sha256) == hash);
-        let peer = peer.filter(|&peer| peer != self.own_index).ok_or_else(|| {
+        let peer = hash.and_then(|hash| self.members.register_socket(hash, &socket));
+        let peer = peer.filter(|peer| peer.index != self.own_index).ok_or_else(|| {
             io::Error::new(io::ErrorKind::PermissionDenied, "the certificate matches no peer's certificate_sha256")
         })?;
         let link_loads = self.link_loads.clone();
@@ -119,6 +120,7 @@ impl StreamEndpoint {
             connection,
             socket,
             peer,
+            members: self.members.clone(),
             pacer: StreamPacer::default(),
             link_loads,
             opened_at: Instant::now(),
@@ -181,14 +183,18 @@ impl Write for DeadlineSocket<'_> {
 
 pub struct StreamListener {
     listener: TcpListener,
+    handshakes: Arc<Handshakes>,
     endpoint: StreamEndpoint,
 }
 
 impl StreamListener {
-    /// Waits for a TCP connection. It reads nothing, so a silent client does not delay the next.
+    /// Waits for a TCP connection. It reads nothing, so a silent client does not delay the next. Among too many
+    /// [`IncomingStream`]s it closes one, and waits until its owner has dropped that or another.
     pub fn accept(&self) -> io::Result<IncomingStream> {
         let (socket, source) = self.listener.accept()?;
-        Ok(IncomingStream { socket, source, endpoint: self.endpoint.clone() })
+        let socket = Arc::new(socket);
+        let _entry = self.handshakes.insert_socket(source.ip(), socket.clone());
+        Ok(IncomingStream { socket, source, endpoint: self.endpoint.clone(), _entry })
     }
 }
 
@@ -200,9 +206,10 @@ impl AsFd for StreamListener {
 
 /// A connection that has not authenticated yet.
 pub struct IncomingStream {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     source: SocketAddr,
     endpoint: StreamEndpoint,
+    _entry: HandshakeEntry,
 }
 
 impl IncomingStream {
@@ -221,10 +228,12 @@ impl IncomingStream {
 }
 
 /// An authenticated stream. A read fails with `UnexpectedEof` if the peer ends it without [`PeerStream::close`].
+/// Every read and write fails once the peer's certificate has been replaced.
 pub struct PeerStream {
     connection: Connection,
-    socket: TcpStream,
-    peer: ExecutorIndex,
+    socket: Arc<TcpStream>,
+    peer: PeerIdentity,
+    members: Arc<StreamMembers>,
     pacer: StreamPacer,
     link_loads: SharedLinkLoads,
     opened_at: Instant,
@@ -232,7 +241,7 @@ pub struct PeerStream {
 
 impl PeerStream {
     pub fn get_peer(&self) -> ExecutorIndex {
-        self.peer
+        self.peer.index
     }
 
     /// Sets the limit on each read and write.
@@ -244,7 +253,7 @@ impl PeerStream {
     /// Lets reads and writes wait for as long as the peer's machine answers TCP's keepalive probes.
     pub fn replace_timeout_with_keepalive(&self) -> io::Result<()> {
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
-        socket2::SockRef::from(&self.socket).set_tcp_keepalive(&keepalive)?;
+        socket2::SockRef::from(&*self.socket).set_tcp_keepalive(&keepalive)?;
         self.socket.set_read_timeout(None)?;
         self.socket.set_write_timeout(None)
     }
@@ -258,10 +267,12 @@ impl PeerStream {
 
 impl Read for PeerStream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match &mut self.connection {
-            Connection::Client(connection) => Stream::new(connection, &mut self.socket).read(buffer),
-            Connection::Server(connection) => Stream::new(connection, &mut self.socket).read(buffer),
-        }
+        let result = match &mut self.connection {
+            Connection::Client(connection) => Stream::new(connection, &mut &*self.socket).read(buffer),
+            Connection::Server(connection) => Stream::new(connection, &mut &*self.socket).read(buffer),
+        };
+        // A socket that is shut down still delivers the input that it has buffered.
+        self.members.check_peer(self.peer).and(result)
     }
 }
 
@@ -269,17 +280,18 @@ impl Write for PeerStream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let bytes = &bytes[..bytes.len().min(StreamPacer::MAX_WRITE_BYTES)];
         let now_us = self.opened_at.elapsed().as_micros() as u64;
-        let send_us = self.pacer.schedule_write(now_us, bytes.len(), self.link_loads.get_load(self.peer));
+        let send_us = self.pacer.schedule_write(now_us, bytes.len(), self.link_loads.get_load(self.peer.index));
         std::thread::sleep(Duration::from_micros(send_us.saturating_sub(now_us)));
+        self.members.check_peer(self.peer)?;
         match &mut self.connection {
-            Connection::Client(connection) => Stream::new(connection, &mut self.socket).write(bytes),
-            Connection::Server(connection) => Stream::new(connection, &mut self.socket).write(bytes),
+            Connection::Client(connection) => Stream::new(connection, &mut &*self.socket).write(bytes),
+            Connection::Server(connection) => Stream::new(connection, &mut &*self.socket).write(bytes),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
         while self.connection.wants_write() {
-            self.connection.write_tls(&mut self.socket)?;
+            self.connection.write_tls(&mut &*self.socket)?;
         }
         Ok(())
     }
