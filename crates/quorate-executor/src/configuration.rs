@@ -139,7 +139,10 @@ impl Reloader {
         loop {
             self.reload_files()?;
             let deadline = Instant::now() + RELOAD_INTERVAL;
-            while let Ok((bytes, reply)) = offers.recv_deadline(deadline) {
+            // `recv_deadline` returns a waiting offer also after its deadline.
+            while Instant::now() < deadline
+                && let Ok((bytes, reply)) = offers.recv_deadline(deadline)
+            {
                 let result = self.adopt_document(&String::from_utf8_lossy(&bytes))?;
                 if let Err(error) = &result {
                     tracing::error!(%error, "rejected a cluster document");

@@ -14,6 +14,8 @@ use quorate_types::{IntentKey, Priority};
 use crate::calls::CallTable;
 use crate::engine::{Backup, Preview, Reply, ReplySink, Waiter};
 use crate::forwarding::ForwardingSession;
+use crate::held_intents::copy_intents;
+use crate::quotas::Resource;
 use crate::service::Service;
 use crate::tokens::Caller;
 use crate::validator::convert_rejection;
@@ -30,7 +32,7 @@ pub(crate) struct BackupSession {
 
 impl BackupSession {
     pub fn new(service: Arc<Service>, caller: &Caller) -> Arc<Self> {
-        let calls = Mutex::new(Some(CallTable::new(caller.usage.clone())));
+        let calls = Mutex::new(Some(CallTable::new(caller)));
         let forwarding = ForwardingSession::open(&service, caller);
         Arc::new(Self { service, token_hash: caller.record.sha256, client_id: rand::random(), calls, forwarding })
     }
@@ -47,6 +49,9 @@ impl BackupSession {
         };
         if let Some(forwarding) = &self.forwarding {
             calls = forwarding.forward_foreign_calls(&self.service, &caller, calls, true);
+        }
+        if let Err(error) = copy_intents(&caller, Resource::BackupByte, &mut calls) {
+            return calls.iter().for_each(|call| self.report_error(call.tag, error.clone()));
         }
         let (token, now) = (Some(caller.usage.token_id), Instant::now());
         let held = Arc::new(HeldBackups { session: self.clone(), calls });

@@ -1,73 +1,67 @@
 //! One TCP connection: TLS, HTTP/1.1 or HTTP/2, the quotas of its token, and the timeouts that end an idle or slow one.
 
-use std::convert::Infallible;
+use std::future::{poll_fn, ready};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::http::Version;
+use axum::http::request::Parts;
 use axum::response::Response;
-use futures::TryFutureExt;
+use futures::FutureExt;
+use futures::future::{Either, FusedFuture};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use parking_lot::Mutex;
-use quorate_api::ApiError;
 use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_FIND_BODY_BYTES, MAX_JSON_BODY_BYTES, MAX_MESSAGE_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service as _;
 
+use crate::connection_account::{ConnectionAccount, MAX_HTTP2_STREAM_COUNT, RequestPermit};
 use crate::datagrams::DatagramSessions;
+use crate::deferred_tasks::DeferredTasks;
 use crate::input_meter::{InputMeter, MeteredBody, MeteredSocket};
-use crate::quotas::{Permit, Resource};
+use crate::quotas::{CountedBytes, Resource};
 use crate::request_body::{BodyCharge, GRPC_PREFIX_BYTES, MessageStreamBody, PAGE_BYTES, discard_body, read_body};
 use crate::service::Service;
-use crate::tokens::{Authentication, Caller};
+use crate::tokens::Authentication;
 use crate::unadmitted::UnadmittedEntry;
 
 /// A connection ends this long after it opened, unless a valid token's quota covers it.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long such a connection may take to finish a request that is in progress.
+/// How long such a connection, or one with a revoked token, may take to finish a request that is in progress.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// A stream produces no further response while this much waits for the client's flow control or the socket.
 const MAX_SEND_BUFFER_BYTES: usize = 64 << 10;
-const MAX_HTTP2_STREAM_COUNT: u32 = 1_024;
+/// The memory of a decoded header besides its name and value.
+const HEADER_OVERHEAD_BYTES: usize = 96;
+const EXHAUSTED_MESSAGE: &str = "a request has no permit";
 const GRPC_PATH_PREFIX: &str = "/quorate.v1.Executor/";
 const HEALTH_PATH_PREFIX: &str = "/grpc.health.v1.Health/";
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
-/// A connection counts against the first token that has room for it.
-enum Account {
-    Unadmitted { _entry: UnadmittedEntry },
-    Token { _permit: Permit },
-}
-
-/// A piece of a response, which holds its permit for as long as it waits in the connection's buffer.
-struct CountedBytes {
-    bytes: Bytes,
-    _permit: Arc<Permit>,
-}
-
-impl AsRef<[u8]> for CountedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-/// Returns what a request holds. The emergency stop needs no quota, because a runaway bot may share the operator's token.
-fn find_resource(path: &str) -> Option<Resource> {
+/// Returns what a request holds. The emergency stop has a resource of its own, because a runaway bot may share the
+/// operator's token.
+fn find_resource(path: &str) -> Resource {
+    let has_prefix = |prefixes: [&str; 3]| prefixes.iter().any(|prefix| path.starts_with(prefix));
     match path.strip_prefix(GRPC_PATH_PREFIX).unwrap_or(path) {
-        "/v1/stop" | "/v1/resume" | "SetStopped" => None,
-        "StreamIntents" => Some(Resource::IntentStream),
-        "/v1/outcomes" | "/v1/outcomes/find" | "StreamOutcomes" | "FindOutcomes" => Some(Resource::OutcomeReader),
-        _ => Some(Resource::Request),
+        "/v1/stop" | "/v1/resume" | "SetStopped" => Resource::StopRequest,
+        "StreamIntents" => Resource::IntentStream,
+        "/v1/outcomes" | "/v1/outcomes/find" | "StreamOutcomes" | "FindOutcomes" => Resource::OutcomeReader,
+        "SubmitIntent" | "GetIntent" | "SettleIntent" | "GetTemporarySigner" => Resource::Request,
+        _ if has_prefix(["/v1/intents", "/v1/settlements/", "/v1/temporary-signers/"]) => Resource::Request,
+        _ => Resource::Report,
     }
 }
 
@@ -81,27 +75,35 @@ fn get_max_body_bytes(path: &str) -> usize {
     }
 }
 
+fn count_head_bytes(parts: &Parts) -> usize {
+    let headers = parts.headers.iter().map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD_BYTES);
+    headers.sum::<usize>() + parts.uri.path_and_query().map_or(0, |target| target.as_str().len())
+}
+
 /// No handler waits for input: it gets an intent stream's metered body, or any other body whole. A body that is
-/// rejected replaces the request's `authentication` with the error.
+/// rejected replaces the request's `authentication` with the error, as does a revocation while it arrives.
 async fn route_request(
-    mut router: axum::Router,
+    (service, mut router): (Arc<Service>, axum::Router),
     request: hyper::Request<Incoming>,
     mut authentication: Authentication,
-    resource: Option<Resource>,
+    resource: Resource,
     meter: Arc<Mutex<InputMeter>>,
-    body_timeout: Duration,
-) -> Result<Response, Infallible> {
-    let (mut parts, incoming) = request.into_parts();
-    let (path, caller) = (parts.uri.path(), authentication.clone().ok().filter(|_| resource.is_some()));
-    let mut charge = BodyCharge::new(caller.clone());
+) -> Response {
+    let ((mut parts, incoming), body_timeout) = (request.into_parts(), service.settings.body_timeout);
+    let (path, caller) = (parts.uri.path(), authentication.clone().ok().filter(|_| resource != Resource::StopRequest));
+    let (mut head_charge, mut charge) = (BodyCharge::new(caller.clone()), BodyCharge::new(caller.clone()));
+    let head_bytes = count_head_bytes(&parts);
+    if let Err(error) = head_charge.resize(head_bytes) {
+        authentication = Err(error);
+    }
     let body = match caller {
-        Some(caller) if resource == Some(Resource::IntentStream) => {
+        Some(caller) if resource == Resource::IntentStream => {
             let charge = BodyCharge::new(Some(caller.clone()));
             MessageStreamBody::wrap_body(MeteredBody::wrap_body(incoming, &meter, caller), body_timeout, charge)
         }
         caller => {
             let (mut unread_body, mut bytes) = (Body::new(incoming), Bytes::new());
-            if authentication.is_ok() || path.starts_with(HEALTH_PATH_PREFIX) {
+            if authentication.is_ok() || path.starts_with(HEALTH_PATH_PREFIX) && head_bytes <= PAGE_BYTES {
                 let max_bytes = caller.map_or(PAGE_BYTES, |_| get_max_body_bytes(path));
                 match read_body(&mut unread_body, max_bytes, body_timeout, &mut charge).await {
                     Ok(whole_body) => bytes = whole_body,
@@ -114,33 +116,40 @@ async fn route_request(
             Body::from(bytes)
         }
     };
-    parts.extensions.insert(authentication);
-    router.call(hyper::Request::from_parts(parts, body)).await
-}
-
-fn acquire_permits(caller: &Caller, account: &mut Account, resource: Resource) -> Result<Permit, ApiError> {
-    if let Account::Unadmitted { .. } = account {
-        *account = Account::Token { _permit: caller.acquire_permit(Resource::Connection)? };
+    if let Ok(caller) = &authentication {
+        authentication = service.confirm_caller(caller);
     }
-    caller.acquire_permit(resource)
+    // A handler drops the headers before it waits.
+    drop(head_charge);
+    parts.extensions.insert(authentication);
+    let Ok(response) = router.call(hyper::Request::from_parts(parts, body)).await;
+    response
 }
 
-fn attach_permit(body: Body, permit: Option<Permit>) -> Body {
-    let Some(permit) = permit.map(Arc::new) else { return body };
-    let count_bytes = move |bytes| Bytes::from_owner(CountedBytes { bytes, _permit: permit.clone() });
+/// Each piece of the response holds `permit` for as long as it waits in the connection's buffer.
+fn attach_permit(body: Body, permit: RequestPermit) -> Body {
+    let permit = Arc::new(permit);
+    let count_bytes = move |bytes: Bytes| Bytes::from_owner(CountedBytes { bytes, _permit: permit.clone() });
     Body::new(body.map_frame(move |frame| frame.map_data(&count_bytes)))
 }
 
 pub(crate) struct ConnectionHandler {
     pub service: Arc<Service>,
     router: axum::Router,
-    builder: Builder<TokioExecutor>,
     tls_acceptor: Option<TlsAcceptor>,
 }
 
 impl ConnectionHandler {
     pub fn new(service: Arc<Service>, sessions: DatagramSessions, tls_acceptor: Option<TlsAcceptor>) -> Self {
-        let (mut builder, idle_timeout) = (Builder::new(TokioExecutor::new()), service.settings.idle_timeout);
+        let router = crate::http::create_router(service.clone())
+            .merge(crate::grpc::create_router(service.clone(), sessions))
+            .merge(crate::grpc_health::create_router(service.clone()))
+            .layer(axum::middleware::from_fn_with_state(service.clone(), crate::grpc_errors::complete_response));
+        Self { service, router, tls_acceptor }
+    }
+
+    fn create_builder(&self, tasks: DeferredTasks) -> Builder<DeferredTasks> {
+        let (mut builder, idle_timeout) = (Builder::new(tasks), self.service.settings.idle_timeout);
         builder
             .http1()
             .timer(TokioTimer::new())
@@ -152,15 +161,11 @@ impl ConnectionHandler {
             .initial_stream_window_size(HTTP2_WINDOW_BYTES)
             .initial_connection_window_size(HTTP2_WINDOW_BYTES)
             .max_send_buf_size(MAX_SEND_BUFFER_BYTES)
-            .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT)
+            .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT as u32)
             .max_header_list_size(MAX_HEADER_BYTES)
             .keep_alive_interval(idle_timeout)
             .keep_alive_timeout(idle_timeout);
-        let router = crate::http::create_router(service.clone())
-            .merge(crate::grpc::create_router(service.clone(), sessions))
-            .merge(crate::grpc_health::create_router(service.clone()))
-            .layer(axum::middleware::from_fn_with_state(service.clone(), crate::grpc_errors::complete_response));
-        Self { service, router, builder, tls_acceptor }
+        builder
     }
 
     pub async fn serve_socket(&self, socket: std::net::TcpStream, entry: UnadmittedEntry) -> Result<(), BoxError> {
@@ -179,34 +184,67 @@ impl ConnectionHandler {
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         entry: UnadmittedEntry,
     ) -> Result<(), BoxError> {
-        let account = Mutex::new(Account::Unadmitted { _entry: entry });
-        let is_admitted = || matches!(*account.lock(), Account::Token { .. });
+        let account = Mutex::new(ConnectionAccount::new(self.service.tokens.clone(), entry));
         let meter = Arc::<Mutex<InputMeter>>::default();
         let socket = MeteredSocket { socket, meter: meter.clone() };
         let handle_request = hyper::service::service_fn(|request: hyper::Request<Incoming>| {
-            let (resource, mut permit) = (find_resource(request.uri().path()), None);
-            let authentication: Authentication =
-                self.service.tokens.authenticate(request.headers()).and_then(|caller| {
-                    let acquire = |resource| acquire_permits(&caller, &mut account.lock(), resource);
-                    permit = resource.map(acquire).transpose()?;
-                    if self.service.settings.forwarder.is_some() {
-                        caller.keep_authorization(request.headers());
-                    }
-                    Ok(caller)
-                });
-            let (router, meter) = (self.router.clone(), meter.clone());
-            route_request(router, request, authentication, resource, meter, self.service.settings.body_timeout)
-                .map_ok(|response| response.map(|body| attach_permit(body, permit)))
+            let (resource, is_write_blocked) = (find_resource(request.uri().path()), meter.lock().is_write_blocked);
+            let mut authentication = self.service.authenticate(request.headers());
+            let Some(permit) = account.lock().admit_request(&mut authentication, resource, is_write_blocked) else {
+                return Either::Left(ready(Err(std::io::Error::other(EXHAUSTED_MESSAGE))));
+            };
+            let handlers = (self.service.clone(), self.router.clone());
+            let response = route_request(handlers, request, authentication, resource, meter.clone());
+            Either::Right(response.map(|response| Ok(response.map(|body| attach_permit(body, permit)))))
         });
-        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(socket), handle_request));
-        match timeout(AUTHENTICATION_TIMEOUT, connection.as_mut()).await {
-            Ok(result) => result,
-            Err(_) if is_admitted() => connection.await,
-            Err(_) => {
+        let (tasks, needs_shutdown) = (DeferredTasks::default(), AtomicBool::new(false));
+        let builder = self.create_builder(tasks.clone());
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), handle_request));
+        let mut expiry = pin!(self.wait_for_expiry(&account, &needs_shutdown));
+        poll_fn(|context| {
+            if expiry.as_mut().poll(context).is_ready() {
+                return Poll::Ready(Err("no valid token covers the connection".into()));
+            }
+            if needs_shutdown.swap(false, Relaxed) {
                 connection.as_mut().graceful_shutdown();
-                match timeout(SHUTDOWN_TIMEOUT, connection.as_mut()).await {
-                    Err(_) if is_admitted() => connection.await,
-                    result => result?,
+            }
+            let (poll, new_tasks) = (connection.as_mut().poll(context), tasks.take_tasks());
+            if account.lock().is_exhausted {
+                self.service.metrics.refused_connection_count.inc();
+                return Poll::Ready(Err(EXHAUSTED_MESSAGE.into()));
+            }
+            new_tasks.into_iter().for_each(|task| drop(tokio::spawn(task)));
+            poll
+        })
+        .await
+    }
+
+    /// Returns once the connection has no valid token, or a request of a revoked one that does not end. HTTP/2 does not poll
+    /// a stream whose client has stopped reading, so only the end of the connection releases that.
+    async fn wait_for_expiry(&self, account: &Mutex<ConnectionAccount>, needs_shutdown: &AtomicBool) {
+        let mut token_changes = self.service.tokens.watch_changes();
+        let mut authentication_timer = pin!(sleep(AUTHENTICATION_TIMEOUT).fuse());
+        loop {
+            let have_tokens_changed = tokio::select! {
+                biased;
+                () = &mut authentication_timer => false,
+                _ = token_changes.changed() => true,
+            };
+            let needs_owner = authentication_timer.is_terminated() || !account.lock().is_unadmitted();
+            let lacks_owner = || needs_owner && !account.lock().renew_owner();
+            let has_revoked_request = || account.lock().has_revoked_request();
+            // Meanwhile the requests end with their errors, and the client may go on with a new secret.
+            if have_tokens_changed && (lacks_owner() || has_revoked_request()) {
+                sleep(SHUTDOWN_TIMEOUT).await;
+                if has_revoked_request() {
+                    return;
+                }
+            }
+            if lacks_owner() {
+                needs_shutdown.store(true, Relaxed);
+                sleep(SHUTDOWN_TIMEOUT).await;
+                if lacks_owner() {
+                    return;
                 }
             }
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, try_unfold};
+use futures::{StreamExt, TryStreamExt};
 use quorate_api::EncodedOutcomePage;
 use quorate_api::limits::MAX_MESSAGE_BYTES;
 use quorate_api::proto::executor_server::{Executor, ExecutorServer};
@@ -23,7 +23,7 @@ use crate::forwarding::MergedReader;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::stream::IntentStream;
-use crate::tokens::{Authentication, Caller};
+use crate::tokens::{Authentication, Caller, TokenTable};
 use crate::wait::Wait;
 use crate::waiting_call::IdOperation;
 
@@ -115,21 +115,18 @@ impl Executor for GrpcService {
         request: Request<StreamOutcomesRequest>,
     ) -> Result<Response<Self::StreamOutcomesStream>, Status> {
         let (caller, request) = self.authorize(request, Scope::Read)?;
-        let (tokens, token_hash) = (self.service.tokens.clone(), caller.record.sha256);
         let pages = match MergedReader::open(&self.service, &caller, &request, false).await.transpose() {
             Some(reader) => reader.map(|reader| reader.into_pages().map(|page| page.map(Into::into)).boxed()),
-            None => OutcomeReader::open(self.service.clone(), caller, request)
+            None => OutcomeReader::open(self.service.clone(), caller.clone(), request)
                 .await
                 .map(|reader| reader.into_pages().boxed()),
         };
-        self.respond(pages.map(|pages| {
-            let check_token = move |page: Result<EncodedOutcomePage, ApiError>| -> Result<_, ApiError> {
-                let page = page?;
-                tokens.find_caller(&token_hash)?.check_scope(Scope::Read)?;
-                Ok(page)
-            };
-            pages.map(move |page| check_token(page).map_err(Status::from)).boxed()
-        }))
+        let read_page = |(mut pages, tokens, caller): (BoxStream<'static, _>, Arc<TokenTable>, Arc<Caller>)| async move {
+            let page = tokens.run_until_revocation(&caller, Scope::Read, pages.try_next()).await??;
+            Ok::<_, ApiError>(page.map(|page| (page, (pages, tokens, caller))))
+        };
+        let tokens = self.service.tokens.clone();
+        self.respond(pages.map(|pages| try_unfold((pages, tokens, caller), read_page).map_err(Status::from).boxed()))
     }
 
     async fn find_outcomes(&self, request: Request<FindOutcomesRequest>) -> Result<Response<FoundOutcomes>, Status> {

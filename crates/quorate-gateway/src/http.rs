@@ -186,8 +186,7 @@ async fn get_readiness(State(service): State<Arc<Service>>) -> (StatusCode, Stri
 async fn get_metrics(RequestContext { service, authentication }: RequestContext) -> Result<Response, HttpError> {
     let is_trusted = service.settings.listen_address.ip().is_loopback()
         || authentication.is_ok_and(|caller| caller.check_scope(Scope::Read).is_ok());
-    let call_counts = is_trusted.then(|| service.tokens.list_call_counts());
-    let text = service.metrics.encode_text(&service.get_status().await?, call_counts);
+    let text = service.encode_metrics(is_trusted).await?;
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }
 
@@ -248,10 +247,13 @@ async fn list_outcomes(
     let Query(OutcomeParameters { cursor, since_ms, until_ms, token, group, limit, wait_ms }) = parameters?;
     let wait = Duration::from_millis(resolve_wait_ms(wait_ms)?.into());
     let request = StreamOutcomesRequest { cursor, since_ms, until_ms, token, group, limit };
-    Ok(Json(match MergedReader::open(&service, &caller, &request, true).await? {
-        Some(mut reader) => reader.read_page(wait).await?,
-        None => OutcomeReader::open(service, caller, request).await?.read_page(wait).await?,
-    }))
+    let read_page = async {
+        match MergedReader::open(&service, &caller, &request, true).await? {
+            Some(mut reader) => reader.read_page(wait).await,
+            None => OutcomeReader::open(service.clone(), caller.clone(), request).await?.read_page(wait).await,
+        }
+    };
+    Ok(Json(service.tokens.run_until_revocation(&caller, Scope::Read, read_page).await??))
 }
 
 #[derive(Default, Deserialize)]
@@ -290,8 +292,8 @@ async fn get_cluster(State(service): State<Arc<Service>>) -> Json<SignedPublicDo
 }
 
 async fn offer_document(context: RequestContext, body: Bytes) -> Result<Json<DocumentReceipt>, HttpError> {
-    let (service, _) = context.authorize(Scope::Admin)?;
-    Ok(Json(service.offer_document(body.into()).await?))
+    let (service, caller) = context.authorize(Scope::Admin)?;
+    Ok(Json(service.offer_document(&caller, body.into()).await?))
 }
 
 async fn get_history(context: RequestContext) -> Result<Json<Vec<Sample>>, HttpError> {

@@ -31,6 +31,8 @@ pub(crate) struct InputMeter {
     buffered_bytes: usize,
     permit: Option<Permit>,
     blocked_reader: Option<(Waker, Pin<Box<Sleep>>)>,
+    /// The socket has not taken the last write, so HTTP/2 queues further responses.
+    pub is_write_blocked: bool,
 }
 
 impl InputMeter {
@@ -78,7 +80,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let poll = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.meter.lock().is_write_blocked = poll.is_pending();
+        poll
     }
 
     fn poll_write_vectored(
@@ -86,7 +90,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let poll = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.meter.lock().is_write_blocked = poll.is_pending();
+        poll
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -94,7 +100,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        let poll = Pin::new(&mut self.socket).poll_flush(context);
+        self.meter.lock().is_write_blocked = poll.is_pending();
+        poll
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -66,7 +66,7 @@ impl Metrics {
         let latency_bounds = LATENCY_BOUNDS_MS.map(|bound_ms| f64::from(bound_ms) / 1e3).to_vec();
         let refused_connections = IntCounter::new(
             "quorate_api_refused_connections_total",
-            "Connections closed because too many had no valid token.",
+            "Connections closed because too many had no valid token, or for too many unread responses.",
         );
         Self {
             connection_count: add_gauge("quorate_api_connections", "Open API connections."),

@@ -32,7 +32,7 @@ impl BodyCharge {
         Self { caller, permits: Vec::new() }
     }
 
-    fn resize(&mut self, byte_count: usize) -> Result<(), ApiError> {
+    pub fn resize(&mut self, byte_count: usize) -> Result<(), ApiError> {
         let permit_count = byte_count.saturating_sub(1) / PAGE_BYTES;
         self.permits.truncate(permit_count);
         while let Some(caller) = self.caller.as_ref().filter(|_| self.permits.len() < permit_count) {

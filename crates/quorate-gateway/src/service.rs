@@ -1,15 +1,17 @@
 //! The API's operations, independent of gRPC and HTTP. The transports authorize a caller before they decode its input.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use axum::http::HeaderMap;
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, SetStoppedRequest, StopState, TemporarySigner};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
-use quorate_config::{DocumentReceipt, read_text};
+use quorate_config::{DocumentReceipt, Scope, read_text};
 use quorate_transaction::{RefusalReason, ValidationError};
 use quorate_types::{GroupId, IntentKey, OutcomeStatus};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::call_rate::CallRate;
@@ -19,11 +21,14 @@ use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::server_state::StatePublisher;
 use crate::settings::GatewaySettings;
-use crate::tokens::{Caller, TokenTable};
+use crate::tokens::{Authentication, Caller, TokenTable};
 use crate::validator::{RequestValidator, SlotClock, check_history};
 
 /// Status, explanations and outcome pages may use this many threads at once.
 const MAX_BLOCKING_CALL_COUNT: usize = 4;
+/// The offers of `quorate apply`, and those of all tokens together. The sum leaves room in the engine's queue.
+const MAX_AUTHORITY_OFFER_COUNT: usize = 4;
+const MAX_TOKEN_OFFER_COUNT: usize = 1;
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Service {
@@ -38,6 +43,15 @@ pub(crate) struct Service {
     pub names: Mutex<Arc<Names>>,
     engine_state: watch::Receiver<NodeState>,
     blocking_permits: Arc<Semaphore>,
+    authority_offer_permits: Arc<Semaphore>,
+    token_offer_permits: Arc<Semaphore>,
+    /// The last metrics without and with the tokens' names.
+    metrics_texts: [Arc<tokio::sync::Mutex<Option<MetricsText>>>; 2],
+}
+
+struct MetricsText {
+    started_at: Instant,
+    result: Result<Bytes, ApiError>,
 }
 
 impl Service {
@@ -61,7 +75,41 @@ impl Service {
             server_state,
             names: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_CALL_COUNT)),
+            authority_offer_permits: Arc::new(Semaphore::new(MAX_AUTHORITY_OFFER_COUNT)),
+            token_offer_permits: Arc::new(Semaphore::new(MAX_TOKEN_OFFER_COUNT)),
+            metrics_texts: Default::default(),
         }
+    }
+
+    /// Admits a request by the tokens in force. It may run only after [`Self::confirm_caller`].
+    pub fn authenticate(&self, headers: &HeaderMap) -> Authentication {
+        let caller = self.tokens.authenticate(headers)?;
+        if self.settings.forwarder.is_some() {
+            caller.keep_authorization(headers);
+        }
+        Ok(caller)
+    }
+
+    /// Returns `caller` as the tokens in force have it.
+    pub fn confirm_caller(&self, caller: &Caller) -> Authentication {
+        self.tokens.find_caller(&caller.record.sha256)
+    }
+
+    /// Requests that wait together share one text, which is newer than each of them. They thus take one blocking permit.
+    pub async fn encode_metrics(self: &Arc<Self>, is_trusted: bool) -> Result<Bytes, ApiError> {
+        let (requested_at, service) = (Instant::now(), self.clone());
+        let mut last_text = self.metrics_texts[usize::from(is_trusted)].clone().lock_owned().await;
+        if let Some(text) = last_text.as_ref().filter(|text| text.started_at > requested_at) {
+            return text.result.clone();
+        }
+        // The task keeps the lock if its request is cancelled.
+        let task = tokio::spawn(async move {
+            let (started_at, call_counts) = (Instant::now(), is_trusted.then(|| service.tokens.list_call_counts()));
+            let result =
+                service.get_status().await.map(|status| service.metrics.encode_text(&status, call_counts).into());
+            last_text.insert(MetricsText { started_at, result }).result.clone()
+        });
+        task.await.map_err(|error| ErrorCode::Internal.with_message(error))?
     }
 
     pub async fn follow_engine_state(self: Arc<Self>) {
@@ -205,12 +253,12 @@ impl Service {
     pub async fn set_stopped(&self, caller: &Caller, request: SetStoppedRequest) -> Result<StopState, ApiError> {
         let SetStoppedRequest { is_stopped, forces_recovery, .. } = request;
         let engine = self.engine.clone();
-        let result = tokio::task::spawn_blocking(move || engine.set_stopped(request)).await;
-        let is_final =
-            result.map_err(|error| ErrorCode::Internal.with_message(error))?.map_err(|error| match error.kind() {
-                std::io::ErrorKind::ResourceBusy => ErrorCode::Recovering.with_message(error),
-                _ => report_disk_error(error),
-            })?;
+        let result =
+            self.run_admin_call(caller, &caller.usage.stop_permits, move || engine.set_stopped(request)).await?;
+        let is_final = result.map_err(|error| match error.kind() {
+            std::io::ErrorKind::ResourceBusy => ErrorCode::Recovering.with_message(error),
+            _ => report_disk_error(error),
+        })?;
         tracing::warn!(token = caller.record.name, is_stopped, forces_recovery, "set the emergency stop");
         let forwarder = self.settings.forwarder.as_ref();
         Ok(StopState {
@@ -224,15 +272,29 @@ impl Service {
     }
 
     /// Takes no blocking permit, so that a revocation never waits behind the reads of the token that it revokes.
-    pub async fn offer_document(&self, bytes: Vec<u8>) -> Result<DocumentReceipt, ApiError> {
+    pub async fn offer_document(&self, caller: &Caller, bytes: Vec<u8>) -> Result<DocumentReceipt, ApiError> {
         let engine = self.engine.clone();
-        let result = tokio::task::spawn_blocking(move || engine.offer_document(bytes)).await;
-        let receipt = result.map_err(|error| ErrorCode::Internal.with_message(error))?;
+        let permits =
+            if self.tokens.is_authority(caller) { &self.authority_offer_permits } else { &self.token_offer_permits };
+        let receipt = self.run_admin_call(caller, permits, move || engine.offer_document(bytes)).await?;
         receipt.ok_or_else(|| ErrorCode::Overloaded.with_message("the executor is still storing other documents"))
     }
 
+    /// Runs `operation` with one of `permits`, unless `caller` loses the scope `admin` while it waits for that.
+    async fn run_admin_call<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        permits: &Arc<Semaphore>,
+        operation: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let permit = self.tokens.run_until_revocation(caller, Scope::Admin, acquire_permit(permits)).await?;
+        run_with_permit(permit, operation).await
+    }
+
     pub async fn clear_alarms(self: &Arc<Self>, caller: &Caller) -> Result<ClearedAlarms, ApiError> {
-        let alarm_count = self.run_blocking(|service| service.engine.clear_alarms().map_err(report_disk_error)).await?;
+        let engine = self.engine.clone();
+        let result = self.run_admin_call(caller, &self.blocking_permits, move || engine.clear_alarms()).await?;
+        let alarm_count = result.map_err(report_disk_error)?;
         tracing::warn!(token = caller.record.name, alarm_count, "cleared the alarms");
         Ok(ClearedAlarms {
             executor: self.settings.get_executor_name().to_owned(),
@@ -247,22 +309,41 @@ impl Service {
         caller: &Caller,
         operation: impl FnOnce(&Self) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let _permit = caller.usage.read_permits.acquire().await.expect("the semaphore is never closed");
-        self.run_blocking(operation).await
+        let read = async {
+            let permit = acquire_permit(&caller.usage.read_permits).await;
+            // A cancelled request must hold its token's permit for as long as the shared one.
+            let read_with_permit = move |service: &Self| {
+                let _permit = permit;
+                operation(service)
+            };
+            self.run_blocking(read_with_permit).await
+        };
+        self.tokens.run_until_revocation(caller, Scope::Read, read).await?
     }
 
     pub async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Self) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permit = self.blocking_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let service = self.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            operation(&service)
-        });
-        task.await.map_err(|error| ErrorCode::Internal.with_message(error))?
+        run_with_permit(acquire_permit(&self.blocking_permits).await, move || operation(&service)).await?
     }
+}
+
+async fn acquire_permit(permits: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+}
+
+/// Runs `operation` on a blocking thread, which holds `permit` even if the caller is cancelled.
+async fn run_with_permit<T: Send + 'static>(
+    permit: OwnedSemaphorePermit,
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, ApiError> {
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        operation()
+    });
+    task.await.map_err(|error| ErrorCode::Internal.with_message(error))
 }
 
 pub(crate) fn report_disk_error(error: impl Into<std::io::Error>) -> ApiError {

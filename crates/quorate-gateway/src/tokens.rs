@@ -14,7 +14,7 @@ use quorate_api::proto::Configuration;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{Scope, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
 use quorate_types::{MAX_EXECUTOR_COUNT, Priority, TokenId};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tonic::metadata::AsciiMetadataValue;
 
 use crate::quotas::{Permit, Quota, Resource, ResourcePool};
@@ -25,6 +25,8 @@ pub(crate) type Authentication = Result<Arc<Caller>, ApiError>;
 /// No other token can have this name.
 const AUTHORITY_NAME: &str = "(authority)";
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
+/// Far fewer than the blocking threads of a gateway thread, which the offer of a revocation needs too.
+const MAX_CONCURRENT_STOP_COUNT: usize = 64;
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
 /// The generic cell rate algorithm. A burst may spend one second's calls at once.
@@ -55,10 +57,10 @@ pub(crate) struct Usage {
     call_rate: RateLimiter,
     backup_rate: RateLimiter,
     call_count: AtomicU64,
-    pub waiting_call_count: AtomicUsize,
     quota: Arc<Quota>,
     /// Keeps the token's reads from occupying every blocking thread.
-    pub read_permits: Semaphore,
+    pub read_permits: Arc<Semaphore>,
+    pub stop_permits: Arc<Semaphore>,
 }
 
 impl Usage {
@@ -68,25 +70,35 @@ impl Usage {
             call_rate: RateLimiter::new(),
             backup_rate: RateLimiter::new(),
             call_count: AtomicU64::new(0),
-            waiting_call_count: AtomicUsize::new(0),
             quota: Quota::new(pool.clone()),
-            read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+            read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
+            stop_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_STOP_COUNT)),
         })
     }
+}
+
+/// What belongs to one secret of a token. It survives a reload.
+#[derive(Default)]
+pub(crate) struct SecretState {
+    /// The engine holds a revoked secret's waiters until they end, and they must not count against its successor.
+    pub waiting_call_count: AtomicUsize,
+    /// The header with the secret, which only an executor that forwards keeps.
+    authorization: OnceLock<AsciiMetadataValue>,
 }
 
 /// The holder of a valid token.
 pub(crate) struct Caller {
     pub record: TokenRecord,
     pub usage: Arc<Usage>,
-    /// The header with the token's secret, which only an executor that forwards keeps. It survives a reload.
-    authorization: Arc<OnceLock<AsciiMetadataValue>>,
+    pub secret: Arc<SecretState>,
+    /// The token's other secrets in force, during a rotation.
+    other_secrets: Vec<Arc<SecretState>>,
 }
 
 impl Caller {
     /// `headers` have authenticated this caller.
     pub fn keep_authorization(&self, headers: &HeaderMap) {
-        self.authorization.get_or_init(|| {
+        self.secret.authorization.get_or_init(|| {
             let mut value =
                 AsciiMetadataValue::try_from(headers[header::AUTHORIZATION].as_bytes()).expect("it is a header");
             value.set_sensitive(true);
@@ -95,11 +107,15 @@ impl Caller {
     }
 
     pub fn get_authorization(&self) -> &AsciiMetadataValue {
-        self.authorization.get().expect("an executor that forwards keeps the header of each request")
+        self.secret.authorization.get().expect("an executor that forwards keeps the header of each request")
     }
 
     pub fn acquire_permit(&self, resource: Resource) -> Result<Permit, ApiError> {
-        self.usage.quota.acquire_permit(resource, &self.record.name)
+        self.acquire_count(resource, 1)
+    }
+
+    pub fn acquire_count(&self, resource: Resource, count: usize) -> Result<Permit, ApiError> {
+        self.usage.quota.acquire_permit(resource, count, &self.record.name)
     }
 
     pub fn check_scope(&self, scope: Scope) -> Result<(), ApiError> {
@@ -137,7 +153,8 @@ impl Caller {
             let message = format_args!("token {name:?} exceeds max_requests_per_s={max_requests_per_s}");
             return Err(ErrorCode::RateLimited.with_message(message));
         }
-        if self.usage.waiting_call_count.load(Relaxed) >= MAX_WAITING_CALL_COUNT {
+        let secrets = self.other_secrets.iter().chain([&self.secret]);
+        if secrets.map(|secret| secret.waiting_call_count.load(Relaxed)).sum::<usize>() >= MAX_WAITING_CALL_COUNT {
             let message = format_args!("token {name:?} has {MAX_WAITING_CALL_COUNT} calls that wait for an answer");
             return Err(ErrorCode::RateLimited.with_message(message));
         }
@@ -162,8 +179,11 @@ pub struct TokenTable {
     pool: Arc<ResourcePool>,
     callers: ArcSwap<HashMap<TokenHash, Arc<Caller>>>,
     revoked_names: ArcSwap<Vec<String>>,
-    /// Those of revoked tokens stay, because an open stream continues if a later document restores its token.
-    authorizations: Mutex<HashMap<TokenHash, Arc<OnceLock<AsciiMetadataValue>>>>,
+    /// Those of revoked tokens stay, because a later document can restore a token before its streams have ended.
+    secrets: Mutex<HashMap<TokenHash, Arc<SecretState>>>,
+    changes: watch::Sender<()>,
+    /// Shared by the connections that no token's quota covers.
+    pub(crate) anonymous_quota: Arc<Quota>,
     /// `quorate apply`, which must work whatever tokens the cluster has.
     authority: Arc<Caller>,
 }
@@ -179,31 +199,76 @@ impl TokenTable {
             max_priority: Priority::Low,
             is_previous: false,
         };
-        let authority =
-            Arc::new(Caller { record, usage: Usage::new(AUTHORITY_NAME, &pool), authorization: Arc::default() });
+        let usage = Usage::new(AUTHORITY_NAME, &pool);
+        let authority = Arc::new(Caller { record, usage, secret: Arc::default(), other_secrets: Vec::new() });
         let table = Self {
+            anonymous_quota: Quota::new(pool.clone()),
             pool,
             callers: ArcSwap::default(),
             revoked_names: ArcSwap::default(),
-            authorizations: Mutex::default(),
+            secrets: Mutex::default(),
+            changes: watch::Sender::new(()),
             authority,
         };
         table.set_tokens(tokens);
         table
     }
 
-    /// They apply to every later call, also on an open stream. Only one thread may call this.
+    /// They apply to every later call, and end the calls, streams and connections of a revoked secret. Only one thread may call this.
     pub fn set_tokens(&self, tokens: &TokenSet) {
         // Both secrets of a rotation share the limits of their name.
         let mut usages: HashMap<_, _> =
             self.callers.load().values().map(|caller| (caller.record.name.clone(), caller.usage.clone())).collect();
+        let get_secret = |record: &TokenRecord| self.secrets.lock().entry(record.sha256).or_default().clone();
         let callers = tokens.records.iter().cloned().map(|record| {
             let usage = usages.entry(record.name.clone()).or_insert_with(|| Usage::new(&record.name, &self.pool));
-            let authorization = self.authorizations.lock().entry(record.sha256).or_default().clone();
-            (record.sha256, Arc::new(Caller { record, usage: usage.clone(), authorization }))
+            let others =
+                tokens.records.iter().filter(|other| other.name == record.name && other.sha256 != record.sha256);
+            let (secret, other_secrets) = (get_secret(&record), others.map(get_secret).collect());
+            (record.sha256, Arc::new(Caller { record, usage: usage.clone(), secret, other_secrets }))
         });
         self.callers.store(Arc::new(callers.collect()));
         self.revoked_names.store(Arc::new(tokens.revoked_names.iter().cloned().collect()));
+        self.changes.send_replace(());
+    }
+
+    /// The receiver changes after each [`Self::set_tokens`].
+    pub(crate) fn watch_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    pub(crate) fn is_authority(&self, caller: &Caller) -> bool {
+        caller.record.sha256 == self.authority.record.sha256
+    }
+
+    /// Fails if the tokens in force no longer give `scope` to the secret of `caller`.
+    pub(crate) fn check_access(&self, caller: &Caller, scope: Scope) -> Result<(), ApiError> {
+        self.find_caller(&caller.record.sha256)?.check_scope(scope)
+    }
+
+    /// Returns the error of [`Self::check_access`] once there is one.
+    pub(crate) async fn wait_for_revocation(&self, caller: &Caller, scope: Scope) -> ApiError {
+        let mut changes = self.watch_changes();
+        loop {
+            if let Err(error) = self.check_access(caller, scope) {
+                return error;
+            }
+            changes.changed().await.expect("the table has the sender");
+        }
+    }
+
+    /// Cancels `call` if `caller` loses `scope` first.
+    pub(crate) async fn run_until_revocation<T>(
+        &self,
+        caller: &Caller,
+        scope: Scope,
+        call: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        tokio::select! {
+            biased;
+            error = self.wait_for_revocation(caller, scope) => Err(error),
+            result = call => Ok(result),
+        }
     }
 
     pub(crate) fn get_revoked_names(&self) -> Arc<Vec<String>> {

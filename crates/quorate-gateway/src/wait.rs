@@ -5,6 +5,7 @@ use std::task::Poll;
 
 use quorate_api::proto::{IntentAnswer, Provisional};
 use quorate_api::{ApiError, Intent, IntentStatus};
+use quorate_config::Scope;
 use quorate_types::{GroupId, PendingReason, Slot};
 use serde::Deserialize;
 
@@ -70,10 +71,30 @@ impl From<CallResult> for IntentAnswer {
 
 impl Service {
     pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
-        match &self.settings.forwarder {
-            Some(forwarder) => forwarder.submit_intent(self, caller, intent, wait).await,
-            None => self.submit_own_intent(caller, intent, None, wait).await,
-        }
+        let call = async {
+            match &self.settings.forwarder {
+                Some(forwarder) => forwarder.submit_intent(self, caller, intent, wait).await,
+                None => self.submit_own_intent(caller, intent, None, wait).await,
+            }
+        };
+        self.run_call(caller, Scope::Submit, call).await
+    }
+
+    /// Ends `call` when `caller` loses `scope`. Only a read then gets an error, because another call may have had an effect.
+    async fn run_call(
+        &self,
+        caller: &Caller,
+        scope: Scope,
+        call: impl Future<Output = Result<CallResult, ApiError>>,
+    ) -> Result<CallResult, ApiError> {
+        self.tokens.run_until_revocation(caller, scope, call).await.unwrap_or_else(|error| {
+            let status = IntentStatus::Pending { reason: PendingReason::InProgress.to_code().into() };
+            if scope == Scope::Read {
+                Err(error)
+            } else {
+                Ok(CallResult { status, provisional: None, other_group: None })
+            }
+        })
     }
 
     /// `min_pin_slot` bounds a default pin.
@@ -84,7 +105,7 @@ impl Service {
         min_pin_slot: Option<Slot>,
         wait: Wait,
     ) -> Result<CallResult, ApiError> {
-        let (mut calls, validator) = (CallTable::new(caller.usage.clone()), self.create_validator());
+        let (mut calls, validator) = (CallTable::new(caller), self.create_validator());
         let raised_slot = min_pin_slot.filter(|&slot| slot > validator.state.pin_slot);
         let raised_intent = raised_slot.map(|slot| Intent { pinned_slot: Some(slot), ..intent.clone() });
         let names_pin = intent.pinned_slot.is_some();
@@ -101,10 +122,13 @@ impl Service {
         intent_id: &str,
         wait: Wait,
     ) -> Result<CallResult, ApiError> {
-        match &self.settings.forwarder {
-            Some(forwarder) => forwarder.call_by_id(self, caller, operation, intent_id, wait).await,
-            None => self.call_by_own_id(caller, operation, intent_id, wait).await,
-        }
+        let call = async {
+            match &self.settings.forwarder {
+                Some(forwarder) => forwarder.call_by_id(self, caller, operation, intent_id, wait).await,
+                None => self.call_by_own_id(caller, operation, intent_id, wait).await,
+            }
+        };
+        self.run_call(caller, operation.get_scope(), call).await
     }
 
     pub async fn call_by_own_id(
@@ -114,7 +138,7 @@ impl Service {
         intent_id: &str,
         wait: Wait,
     ) -> Result<CallResult, ApiError> {
-        let mut calls = CallTable::new(caller.usage.clone());
+        let mut calls = CallTable::new(caller);
         calls.start_id_call(self, &self.create_validator(), operation, 0, intent_id, wait.wait_ms)?;
         self.wait_for_result(calls, wait.wait_for).await
     }

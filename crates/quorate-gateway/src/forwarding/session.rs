@@ -14,8 +14,10 @@ use quorate_types::{GroupId, IntentKey};
 
 use super::Forwarder;
 use crate::calls::resolve_wait_ms;
+use crate::held_intents::copy_intents;
+use crate::quotas::Resource;
 use crate::service::Service;
-use crate::tokens::{Caller, Usage};
+use crate::tokens::{Caller, SecretState};
 
 /// A client that does not read gets no reply to further backups.
 const MAX_QUEUED_REPLY_COUNT: usize = 4_096;
@@ -30,7 +32,7 @@ struct ReplyQueue {
 
 pub(crate) struct ForwardingSession {
     forwarder: Arc<Forwarder>,
-    usage: Arc<Usage>,
+    secret: Arc<SecretState>,
     queue: Mutex<ReplyQueue>,
 }
 
@@ -49,7 +51,7 @@ impl ForwardingSession {
     /// Returns `None` in a cluster of one group.
     pub fn open(service: &Service, caller: &Caller) -> Option<Arc<Self>> {
         let forwarder = service.settings.forwarder.clone()?;
-        Some(Arc::new(Self { forwarder, usage: caller.usage.clone(), queue: Mutex::default() }))
+        Some(Arc::new(Self { forwarder, secret: caller.secret.clone(), queue: Mutex::default() }))
     }
 
     /// Forwards those of `calls` that another group owns, and returns the others. A call without a valid id has no owner.
@@ -69,7 +71,7 @@ impl ForwardingSession {
             };
             let mut forwarded = self.create_call(call, are_backups, now);
             let result = if are_backups { caller.authorize_backup(now) } else { caller.authorize(scope, now) };
-            match result.and_then(|()| forwarded.complete_request(service, has_trigger_time)) {
+            match result.and_then(|()| forwarded.complete_request(service, caller, has_trigger_time)) {
                 Ok(()) => foreign_calls.entry(group).or_default().push(forwarded),
                 Err(error) => forwarded.finish(reply::Result::Error(error.into())),
             }
@@ -88,7 +90,7 @@ impl ForwardingSession {
         has_trigger_time: bool,
     ) -> Result<(), ApiError> {
         let mut forwarded = self.create_call(call, false, Instant::now());
-        forwarded.complete_request(service, has_trigger_time)?;
+        forwarded.complete_request(service, caller, has_trigger_time)?;
         self.forwarder.relay_calls(service, caller, group, vec![forwarded]);
         Ok(())
     }
@@ -112,7 +114,7 @@ impl ForwardingSession {
     fn create_call(self: &Arc<Self>, call: Call, is_backup: bool, arrived_at: Instant) -> ForwardedCall {
         if !is_backup {
             self.queue.lock().open_count += 1;
-            self.usage.waiting_call_count.fetch_add(1, Relaxed);
+            self.secret.waiting_call_count.fetch_add(1, Relaxed);
         }
         ForwardedCall { call, is_backup, arrived_at, arrived_ms: 0, wait: Duration::ZERO, session: self.clone() }
     }
@@ -161,7 +163,8 @@ pub(crate) fn clear_voters(answer: &mut IntentAnswer) {
 
 impl ForwardedCall {
     /// Sets the wait, and the default trigger time. The window starts now, however long the way to the owner takes.
-    fn complete_request(&mut self, service: &Service, has_trigger_time: bool) -> Result<(), ApiError> {
+    /// Charges the intent to `caller`.
+    fn complete_request(&mut self, service: &Service, caller: &Caller, has_trigger_time: bool) -> Result<(), ApiError> {
         self.wait = Duration::from_millis(resolve_wait_ms(self.call.wait_ms)?.into());
         self.arrived_ms = service.engine.get_time_ms();
         if let (Some(Operation::Submit(bytes)), false) = (&mut self.call.operation, has_trigger_time) {
@@ -169,7 +172,8 @@ impl ForwardedCall {
             Intent::append_trigger_time(service.create_validator().get_default_trigger_time_ms()?, &mut encoded_intent);
             *bytes = encoded_intent.into();
         }
-        Ok(())
+        let resource = if self.is_backup { Resource::BackupByte } else { Resource::ForwardedByte };
+        copy_intents(caller, resource, std::slice::from_mut(&mut self.call))
     }
 
     /// Returns the id of an intent whose window was open at its arrival, and has ended `delay` later. A dry run has none.
@@ -226,6 +230,6 @@ impl ForwardedCall {
 
 impl Drop for ForwardedCall {
     fn drop(&mut self) {
-        self.session.usage.waiting_call_count.fetch_sub(usize::from(!self.is_backup), Relaxed);
+        self.session.secret.waiting_call_count.fetch_sub(usize::from(!self.is_backup), Relaxed);
     }
 }

@@ -169,11 +169,15 @@ async fn datagrams_need_the_submit_scope_and_a_token_that_is_not_revoked() {
     wait_for_backups(&fixture, 1).await;
     fixture.tokens.records.clear();
     fixture.apply_tokens();
-    wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
     fixture.engine.promote_backups();
-    assert_eq!(read_error(&mut stream).await, (2, "unauthenticated".into()));
     socket.send(&seal_backups(&stream, 2, vec![create_backup(&fixture, 3)])).unwrap();
-    assert_eq!(read_error(&mut stream).await, (3, "unauthenticated".into()));
+    assert_eq!(stream.replies.message().await.unwrap_err().code(), tonic::Code::Unauthenticated);
+    socket.send(&seal_backups(&stream, 3, vec![create_backup(&fixture, 4)])).unwrap();
+    wait_until(async || {
+        let (_, metrics) = fixture.send_request(reqwest::Method::GET, "/metrics", None, Vec::new()).await;
+        !metrics.as_str().unwrap().contains("quorate_api_discarded_datagrams_total 0")
+    })
+    .await;
     assert_eq!((fixture.engine.promote_backups(), fixture.engine.list_requests().len()), (0, 0));
 }
 

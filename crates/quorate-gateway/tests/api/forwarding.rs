@@ -19,6 +19,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
 use crate::fixture::{add_token, create_intent, get_error, wait_until};
 use crate::grpc::create_call;
+use crate::held_requests::{LARGE_INTENT_BYTES, create_large_call};
 use crate::scripted_engine::{Script, ScriptedEngine, create_outcome};
 
 /// The indexes of the executors of `g1`. The tests call executor 0.
@@ -409,4 +410,27 @@ async fn outcome_stream_has_each_outcome_of_every_group_once_and_outlasts_a_grou
         );
     }
     assert_eq!(keys, later_keys[1]);
+}
+
+#[tokio::test]
+async fn forwarded_intents_count_against_their_token() {
+    let groups = TwoGroups::start();
+    groups.set_script(Script::Reply(Reply::Accepted));
+    let call = create_large_call(groups.create_foreign_intent(0), groups.engines[0].get_time_ms());
+    let (sender, mut replies) = groups.open_stream().await;
+    let mut held_count = 0;
+    // A batch follows the replies to the last one, so that no call meets a stalled link or a full rate.
+    while held_count * LARGE_INTENT_BYTES < 160 << 20 {
+        let mut open_count = 15;
+        sender.unbounded_send(CallBatch { calls: vec![call.clone(); open_count], ..CallBatch::default() }).unwrap();
+        while open_count > 0 {
+            let batch = replies.message().await.unwrap().unwrap();
+            if format!("{:?}", batch.replies).contains("bytes of forwarded calls") {
+                return assert!(held_count * LARGE_INTENT_BYTES > 100 << 20, "held_count={held_count}");
+            }
+            held_count += batch.acknowledged_tags.len();
+            open_count = open_count.saturating_sub(batch.acknowledged_tags.len() + batch.replies.len());
+        }
+    }
+    panic!("the executor holds {held_count} intents of {LARGE_INTENT_BYTES} bytes");
 }
