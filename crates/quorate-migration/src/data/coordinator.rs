@@ -108,16 +108,11 @@ impl Coordinator<'_> {
     }
 }
 
-/// Tells a participant to install its prepared directory.
-pub fn commit_participant(channel: &mut Channel, digest: Digest) -> anyhow::Result<()> {
+/// Tells a participant to install its prepared directory. Returns false if the earlier release has run there since the
+/// preparation, which voids that.
+pub fn commit_participant(channel: &mut Channel, digest: Digest) -> anyhow::Result<bool> {
     channel.send_message(&Command::Commit(digest))?;
-    ensure!(
-        channel.receive_message::<bool>()?,
-        "the earlier release has run at executor {} since the migration was decided. Empty the data directories that \
-         already have the new format, run the earlier release until every executor is active, and migrate again",
-        channel.peer_name
-    );
-    Ok(())
+    channel.receive_message()
 }
 
 fn find_genesis_hash(reports: &[Report], names: &[String]) -> anyhow::Result<[u8; 32]> {

@@ -133,7 +133,9 @@ impl Migration<'_> {
                 let mut channels = vec![Channel::open(Ok(Box::new(own_end)), own_name)?];
                 channels.extend(peer_channels);
                 let digest = coordinator.prepare_all(&mut channels)?;
-                commit_participant(&mut channels[COORDINATOR_INDEX], digest).map(|()| digest)
+                let is_installed = commit_participant(&mut channels[COORDINATOR_INDEX], digest)?;
+                ensure!(is_installed, "the data of {own_name} has changed during the migration; start it again");
+                Ok(digest)
             };
             // The channels are closed by now, which ends the thread. Its own failure is the cause of the other.
             match (coordinate(), thread.join().expect("the participant does not panic")) {
@@ -143,22 +145,43 @@ impl Migration<'_> {
         })
     }
 
-    /// Returns once every other executor has committed. One that runs the protocol has, or has lost its disk since.
+    /// Returns once every other executor has replied to the commit. One that runs the protocol has committed, or has lost
+    /// its disk since.
+    ///
+    /// Only the release that a quorum's directories belong to can have served since the preparation, so only the other
+    /// directories are dispensable.
     fn announce_commit(&self, digest: Digest) -> anyhow::Result<()> {
-        let mut peers = Vec::from_iter(1..self.names.len());
+        let (mut peers, mut old_names) = (Vec::from_iter(1..self.names.len()), Vec::new());
         retry_on_channel_error(|| {
             let mut result = Ok(());
             peers.retain(|&peer| {
                 let peer_result = match Channel::open(self.peers.connect_peer(peer), &self.names[peer]) {
-                    Err(ChannelError::NotMigrating(_)) => Ok(()),
+                    Err(ChannelError::NotMigrating(_)) => Ok(true),
                     channel => {
                         channel.map_err(Into::into).and_then(|mut channel| commit_participant(&mut channel, digest))
                     }
                 };
+                old_names.extend(matches!(peer_result, Ok(false)).then_some(self.names[peer].as_str()));
                 peer_result.map_err(|error| result = Err(error)).is_err()
             });
             result
-        })
+        })?;
+        let new_names = self.names.iter().map(String::as_str).filter(|name| !old_names.contains(name));
+        let (new_text, old_text) = (Vec::from_iter(new_names).join(", "), old_names.join(", "));
+        ensure!(
+            old_names.len() <= self.names.len() / 2,
+            "the earlier release has run at {old_text} since the migration was decided. They are a quorum, so keep their \
+             data. Move the contents of the data directories of {new_text} elsewhere, run the earlier release until every \
+             executor is active, and migrate again"
+        );
+        if !old_names.is_empty() {
+            tracing::error!(
+                "migration: the earlier release has run at {old_text} since the migration was decided. {new_text} are a \
+                 quorum with every outcome, so keep their data. Stop {old_text}, move the contents of each one's data \
+                 directory elsewhere, and start it with this release"
+            );
+        }
+        Ok(())
     }
 }
 
@@ -174,8 +197,9 @@ fn retry_on_channel_error<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> 
             match error {
                 ChannelError::Disconnected(..) => tracing::warn!("migration: waiting, because {error}"),
                 ChannelError::NotMigrating(_) => tracing::error!(
-                    "migration: {error}. If the cluster has completed its migration, empty this data directory. If that \
-                     executor's directory is empty, let the earlier release fill it first"
+                    "migration: {error}. If `quorate status` shows a quorum of active executors, stop this one, move the \
+                     contents of its data directory elsewhere, and start it. Otherwise keep every directory, and read the \
+                     log of the first executor. If that executor's directory is empty, let the earlier release fill it first"
                 ),
             }
         }

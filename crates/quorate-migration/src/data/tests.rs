@@ -312,14 +312,32 @@ fn commit_is_completed_after_a_crash_at_each_step_of_an_installation() {
     }
 }
 
-#[test]
-fn executor_at_which_the_earlier_release_has_run_since_its_preparation_does_not_commit() {
+/// Decides the commit, and lets the earlier release run at `old_indexes`. Returns the result of the next migration.
+fn migrate_after_earlier_release(old_indexes: &[ExecutorIndex]) -> (Fixture, anyhow::Result<()>) {
     let fixture = Fixture::new();
     fixture.decide_commit();
-    std::fs::write(fixture.get_data_dir(3).join("stopped"), []).unwrap();
-    let old_files = read_files(&fixture.get_data_dir(3));
-    assert_error(fixture.migrate(), "the earlier release has run at executor west-1");
-    assert_eq!(read_files(&fixture.get_data_dir(3)), old_files);
+    old_indexes.iter().for_each(|&index| std::fs::write(fixture.get_data_dir(index).join("stopped"), []).unwrap());
+    let read_old_files = || Vec::from_iter(old_indexes.iter().map(|&index| read_files(&fixture.get_data_dir(index))));
+    let (old_files, result) = (read_old_files(), fixture.migrate());
+    assert_eq!(read_old_files(), old_files);
+    (fixture, result)
+}
+
+#[test]
+fn minority_at_which_the_earlier_release_has_run_does_not_commit_and_the_quorum_starts() {
+    let (fixture, result) = migrate_after_earlier_release(&[1, 3]);
+    result.unwrap();
+    for index in [0, 2, 4] {
+        let data_dir = fixture.get_data_dir(index);
+        assert!(read_identity(&data_dir).unwrap().is_none() && !data_dir.join(WORK_DIRECTORY_NAME).exists());
+    }
+}
+
+#[test]
+fn quorum_at_which_the_earlier_release_has_run_does_not_commit_and_the_advice_keeps_its_data() {
+    let message = format!("{:#}", migrate_after_earlier_release(&[1, 3, 4]).1.unwrap_err());
+    assert!(message.contains("has run at east-2, west-1, west-2 since"), "{message}");
+    assert!(message.contains("Move the contents of the data directories of east-1, east-3 elsewhere"), "{message}");
 }
 
 #[test]
