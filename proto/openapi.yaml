@@ -210,7 +210,7 @@ paths:
               schema: { $ref: "#/components/schemas/Cluster" }
     post:
       operationId: offerDocument
-      summary: Offer a signed cluster document, as `quorate apply` does. Scope `admin`.
+      summary: Offer a signed cluster document, as `quorate apply` does. An empty body only reads the state. Scope `admin`.
       requestBody:
         content:
           application/json:
@@ -896,6 +896,20 @@ components:
         is_intact_member:
           description: The executor is an active, synced member with the whole history.
           type: boolean
+        keys:
+          type: array
+          description: The signing keys in force.
+          items:
+            type: object
+            required: [role, address, default_from_slot]
+            properties:
+              role: { type: string, enum: [fee-payer, authority, signer-secret, record-payer] }
+              address: { type: string }
+              default_from_slot: { type: [integer, "null"], minimum: 0 }
+        listen:
+          type: [object, "null"]
+          description: The addresses that the process has bound, as `peer`, `catch_up` and `api`.
+          additionalProperties: { type: string }
         max_cluster_version: { type: integer, minimum: 0 }
         newest_slot: { type: integer, minimum: 0 }
     Configuration:

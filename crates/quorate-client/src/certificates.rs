@@ -21,7 +21,7 @@ fn permits_machine(certificate: &CertificateDer, machine_name: &str) -> bool {
 
 /// Adds the check of the machine to those of the authority and the host.
 #[derive(Debug)]
-pub(crate) struct MachineVerifier {
+pub struct MachineVerifier {
     verifier: Arc<WebPkiServerVerifier>,
     /// `None` accepts any machine.
     machine_name: Option<String>,

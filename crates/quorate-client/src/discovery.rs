@@ -38,6 +38,11 @@ impl Discovery {
             let expected = format_args!("1 to {MAX_EXECUTOR_COUNT}");
             return Err(ApiError::from_field("number of endpoints", seed_count, expected));
         }
+        Self::with_any_seed_count(options)
+    }
+
+    /// A command also has the executors' earlier URLs as seeds.
+    fn with_any_seed_count(options: &ClientOptions) -> Result<Self, ApiError> {
         ExecutorClient::list_from_options(options)?;
         Ok(Self {
             directory: Directory::new(options.endpoints.clone()),
@@ -139,7 +144,10 @@ impl ExecutorGroup {
     /// Asks all of `options.endpoints` for the cluster document once, and returns the groups of its highest version.
     /// If none sends a valid one, those endpoints are the one group, and the document is `None`.
     pub async fn discover(options: &ClientOptions) -> Result<(Vec<Self>, Option<PublicDocument>), ApiError> {
-        let mut discovery = Discovery::new(options)?;
+        if options.endpoints.is_empty() {
+            return Err(ApiError::from_field("number of endpoints", 0, "at least 1"));
+        }
+        let mut discovery = Discovery::with_any_seed_count(options)?;
         // Each call reports the failure of its own executor.
         _ = discovery.search_document(options.compute_deadline()).await;
         let create_group = |(name, targets): (GroupId, Vec<Target>)| {

@@ -30,6 +30,8 @@ mod results;
 pub mod router;
 mod subscription;
 
+#[doc(hidden)]
+pub use certificates::MachineVerifier;
 pub use client::{Client, FireOptions, Fired};
 pub use discovery::ExecutorGroup;
 pub use executor_client::{ExecutorClient, OutcomeSubscription};

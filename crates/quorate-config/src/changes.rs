@@ -88,6 +88,11 @@ impl ClusterDocument {
                 keys.push(key);
                 continue;
             };
+            let is_new_secret =
+                |record: &TokenRecord| self.tokens.records.iter().all(|old| old.sha256 != record.sha256);
+            let has_new_secret =
+                newer.tokens.records.iter().any(|record| record.name == grant.name && is_new_secret(record));
+            keys.extend(has_new_secret.then(|| format!("{key}.sha256")));
             let has_new_scope = grant.scopes.iter().any(|scope| !old_grant.scopes.contains(scope));
             keys.extend(has_new_scope.then(|| format!("{key}.scopes")));
             let has_higher_rate = grant.max_requests_per_s > old_grant.max_requests_per_s;

@@ -79,7 +79,8 @@ impl ClusterPlan {
             |topology: Topology| Ok(GroupPlan { executors: file.build_executor_plans(&topology)?, topology });
         let groups = file.build_topologies()?.into_iter().map(create_group).collect::<Result<Vec<_>, ConfigError>>()?;
         let defaults = Self::new(groups[0].topology.clone(), Vec::new());
-        let ClusterFile { settings, limits, tokens, ledger: LedgerTable { watch: watch_rules, .. }, .. } = file;
+        let tokens = file.list_grants();
+        let ClusterFile { settings, limits, ledger: LedgerTable { watch: watch_rules, .. }, .. } = file;
         Ok(Self { groups, settings, limits, tokens, watch_rules, source_text: Some(text.to_owned()), ..defaults })
     }
 }
@@ -105,11 +106,13 @@ impl ClusterFile {
                 file.limits.allowed_programs = SolanaConfig::list_default_programs();
             }
         }
-        if file.tokens.is_empty() {
-            file.tokens = create_default_grants();
-        }
         file.validate_machines()?;
         Ok(file)
+    }
+
+    /// Returns the `[[token]]` entries, or the default ones if there is none.
+    pub fn list_grants(&self) -> Vec<TokenGrant> {
+        if self.tokens.is_empty() { create_default_grants() } else { self.tokens.clone() }
     }
 
     /// Returns the file that `quorate apply` finds equal to the document of `configs`.

@@ -15,6 +15,7 @@ mod executor_file;
 mod fee_payers;
 mod files;
 mod forwarding_targets;
+mod held_keys;
 mod host;
 mod initialize;
 mod keys;
@@ -22,6 +23,7 @@ mod layout;
 mod ledger;
 mod machine;
 mod machine_secrets;
+mod previous_endpoints;
 mod previous_secrets;
 mod settings;
 mod shared_nodes;
@@ -46,12 +48,14 @@ pub use executor_file::{ExecutorAddresses, ExecutorFile, IdentityFiles, Route, T
 pub use fee_payers::FeePayerEntry;
 pub use files::{parse_toml, read_secret_text, read_text, write_text, write_toml};
 pub use forwarding_targets::ForwardingTarget;
+pub use held_keys::HeldKey;
 pub use host::{Host, HostAddress};
 pub use initialize::{ClusterPlan, ExecutorPlan, GroupPlan, InitializedCluster, initialize_cluster};
 pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
 pub use ledger::{LedgerAddresses, LedgerConfig, SendEndpoint, SolanaConfig};
 pub use machine::Machine;
+pub use previous_endpoints::load_previous_endpoints;
 pub use previous_secrets::load_previous_secrets;
 pub use quorate_api::config::public_document::{
     AuthorityKey, PublicDocument, PublicGroup, PublicMember, SignedPublicDocument,

@@ -14,7 +14,9 @@ use sha2::{Digest, Sha256};
 use crate::certificates::CertificateAuthority;
 use crate::document::{ClusterDocument, Member};
 use crate::error::{ConfigError, WithPath, check_range};
+use crate::executor_file::ExecutorAddresses;
 use crate::files::{read_text, write_text};
+use crate::held_keys::HeldKey;
 
 /// It precedes the payload under the signature, so that the payload passes for no other signed text.
 const FULL_CONTEXT: &str = "quorate cluster document\n";
@@ -139,7 +141,7 @@ impl SignedDocument {
     }
 }
 
-/// The reply to `POST /v1/cluster`, whose body is a document.
+/// The reply to `POST /v1/cluster`, whose body is a document, or empty for a query.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DocumentReceipt {
     /// The text of the executor's document, if the posted one is not in force there.
@@ -155,4 +157,10 @@ pub struct DocumentReceipt {
     /// The executor is an active, synced member, and its disk has the whole history.
     #[serde(default)]
     pub is_intact_member: bool,
+    /// The keys in force. Release 0.5.0 reports none.
+    #[serde(default)]
+    pub keys: Vec<HeldKey>,
+    /// The addresses that the process has bound. Release 0.5.0 reports none.
+    #[serde(default)]
+    pub listen: Option<ExecutorAddresses>,
 }

@@ -29,6 +29,11 @@ fn update_table(table: &mut Table, old_values: &Value, new_table: &Table, new_va
                 let old_value = std::mem::replace(value, new_value.clone());
                 *value.decor_mut() = old_value.decor().clone();
             }
+            // As a table with a header it would follow its siblings, and the order of the regions is significant.
+            (Some(Item::Value(value)), Item::Table(new_child)) if value.is_inline_table() => {
+                let old_value = std::mem::replace(value, new_child.clone().into_inline_table().into());
+                *value.decor_mut() = old_value.decor().clone();
+            }
             _ => drop(table.insert(key, clear_positions(new_item.clone()))),
         }
     }

@@ -228,18 +228,25 @@ impl Engine for ExecutorEngine {
 
     fn offer_document(&self, bytes: Vec<u8>) -> Option<DocumentReceipt> {
         let driver = self.node.get_driver();
-        let result = driver.configuration.offer_document(bytes).recv_timeout(STATUS_TIMEOUT).ok()?;
-        let document = Arc::clone(&driver.configuration.get_status().config.document);
+        // An empty body is a query.
+        let result = match bytes.is_empty() {
+            true => None,
+            false => Some(driver.configuration.offer_document(bytes).recv_timeout(STATUS_TIMEOUT).ok()?),
+        };
+        let status = driver.configuration.get_status();
+        let document = &status.config.document;
         let awaited = futures::executor::block_on(self.node.await_document(document.get_id()));
         let NodeState { newest_slot, is_intact_member, .. } = *self.state_sender.borrow();
-        let is_in_force = result.as_ref().is_ok_and(|offered| offered.get_id() == document.get_id());
+        let is_in_force = matches!(&result, Some(Ok(offered)) if offered.get_id() == document.get_id());
         Some(DocumentReceipt {
             other_document: (!is_in_force).then(|| document.to_text()),
-            error: result.err().map(|error| error.to_string()),
+            error: result.and_then(Result::err).map(|error| error.to_string()),
             awaited_executors: awaited.iter().map(|index| self.config.executors[index].name.clone()).collect(),
             max_cluster_version: ClusterVersion::NEWEST.0,
             newest_slot,
             is_intact_member,
+            keys: status.config.list_keys(),
+            listen: Some(self.config.listen),
         })
     }
 

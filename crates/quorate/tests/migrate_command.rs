@@ -275,3 +275,18 @@ fn new_ca_file_rejects_the_certificate_of_every_earlier_release() {
         }
     }
 }
+
+#[test]
+fn undoing_reverts_no_key_or_revocation_and_a_further_migration_deletes_no_file() {
+    for (command, expected) in [("fee-payer add", "the fee-payer "), ("token revoke testbed", "token.testbed")] {
+        let directory = extract_directory("0.4.0");
+        let root = directory.path();
+        run_quorate(root, "migrate", 0);
+        let first_files = read_files(root);
+        ["migrate --undo", "migrate", command].into_iter().for_each(|arguments| drop(run_quorate(root, arguments, 0)));
+        assert!(read_files(&root.join("undone-0.5.0.1")) == first_files);
+        let (files, text) = (read_files(root), run_quorate(root, "migrate --undo", 1));
+        assert!(text.contains(&format!("changes since the migration: {expected}")), "{text}");
+        assert!(read_files(root) == files);
+    }
+}

@@ -127,7 +127,11 @@ impl ClusterDirectory {
 
     /// Gives every executor the addresses of the retired fee payers, which a new disk cannot learn otherwise.
     pub(super) fn save_retired_fee_payers(&self) -> Result<(), ConfigError> {
-        let addresses = self.layout.list_retired_addresses(FeePayerEntry::ROLE);
+        let mut addresses = self.layout.list_retired_addresses(FeePayerEntry::ROLE);
+        // A file that was fetched from a machine has those that another copy of the directory has retired.
+        for path in self.configs.iter().map(ExecutorConfig::get_retired_fee_payers_path).filter(|path| path.exists()) {
+            addresses.extend(read_text(&path)?.split_whitespace().map(str::to_owned));
+        }
         let text: String = addresses.into_iter().map(|address| address + "\n").collect();
         let mut configs = self.configs.iter().filter(|_| !text.is_empty());
         configs.try_for_each(|config| write_text(&config.get_retired_fee_payers_path(), &text))

@@ -35,6 +35,7 @@ impl ClusterDirectory {
         self.set_machine_entries(std::slice::from_ref(&config))?;
         self.save_retired_fee_payers()?;
         self.revoke_machine(&authority, self.configs[self.find_executor(name)?].get_own_member())?;
+        self.remove_previous_endpoints(name)?;
         secrets.save(&config, &authority)?;
         self.save_moved_config(config)?;
         write_text(&self.layout.get_replacement_path(name), &describe_replacement(&secrets.member, machine))?;
@@ -192,10 +193,14 @@ impl ClusterDirectory {
         read_text(&if path.exists() { path } else { self.layout.get_ca_certificate_path() })
     }
 
-    fn revoke_machine(&self, authority: &CertificateAuthority, member: &Member) -> Result<(), ConfigError> {
+    pub(super) fn read_replaced_machine_names(&self) -> Result<BTreeSet<String>, ConfigError> {
         let path = self.layout.get_replaced_machines_path();
         let text = if path.exists() { read_text(&path)? } else { String::new() };
-        let mut names = BTreeSet::from_iter(text.lines().map(str::to_owned));
+        Ok(text.lines().map(str::to_owned).collect())
+    }
+
+    pub(super) fn revoke_machine(&self, authority: &CertificateAuthority, member: &Member) -> Result<(), ConfigError> {
+        let (path, mut names) = (self.layout.get_replaced_machines_path(), self.read_replaced_machine_names()?);
         names.insert(format_machine_name(member.peer_public_key));
         write_text(&path, &String::from_iter(names.iter().map(|name| format!("{name}\n"))))?;
         let ca_pem = authority.create_constrained_pem(&names)?;

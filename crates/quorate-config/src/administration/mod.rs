@@ -8,8 +8,10 @@ mod cluster_file_edits;
 mod fee_payers;
 mod key_lists;
 mod machines;
+mod moved_endpoints;
 mod pending_changes;
 mod signers;
+mod takeover;
 mod tokens;
 
 use std::fs::File;

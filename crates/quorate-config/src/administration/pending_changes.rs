@@ -9,7 +9,7 @@ use crate::changes::{Change, flatten_value};
 use crate::cluster_file::{ClusterFile, is_initial_key};
 use crate::document::ClusterDocument;
 use crate::error::{ConfigError, WithPath, check_unique, check_value};
-use crate::executor_file::ExecutorFile;
+use crate::executor_file::{ExecutorAddresses, ExecutorFile};
 use crate::files::{parse_toml, read_text};
 use crate::ledger::LedgerConfig;
 use crate::machine::Machine;
@@ -29,6 +29,12 @@ pub struct PendingChanges {
     new_tokens: Vec<(String, Token)>,
 }
 
+impl PendingChanges {
+    pub fn find_listen_addresses(&self, name: &str) -> Option<ExecutorAddresses> {
+        self.files.iter().find(|file| file.name == name).map(|file| file.listen)
+    }
+}
+
 impl ClusterDirectory {
     /// Reads `cluster.toml`, and writes nothing.
     pub fn read_pending_changes(&self) -> Result<PendingChanges, ConfigError> {
@@ -44,6 +50,12 @@ impl ClusterDirectory {
             if is_unchanged { self.get_document().clone() } else { self.sign_successor(content, superseded)? };
         let configs = files.into_iter().enumerate().map(|(index, file)| self.create_config(index, file, &document));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
+        for (member, new_member) in self.get_document().iter_members().zip(document.iter_members()) {
+            if member.peer_public_key != new_member.peer_public_key {
+                self.revoke_machine(&self.load_authority()?, member)?;
+            }
+        }
+        self.retain_present_endpoints(&document)?;
         new_tokens.iter().try_for_each(|(name, token)| self.write_client_files(name, token, &document).map(drop))?;
         configs.into_iter().try_for_each(|config| self.save_moved_config(config))?;
         if is_unchanged { Ok(()) } else { self.save_document(document) }
@@ -82,7 +94,9 @@ impl ClusterDirectory {
             member.set_addresses(addresses);
             files.push(own_file);
         }
-        let new_tokens = update_tokens(&mut content.tokens, &file.tokens)?;
+        // A file without entries stands for the default tokens, unless `quorate token revoke` has removed the last one.
+        let grants = if content.tokens.records.is_empty() { file.tokens.clone() } else { file.list_grants() };
+        let new_tokens = update_tokens(&mut content.tokens, &grants)?;
         (content.limits, content.watch_rules) = (file.limits, file.ledger.watch);
         files.iter().try_for_each(|file| file.ledger.check_stream(&file.name, &content.watch_rules))?;
         content.validate()?;

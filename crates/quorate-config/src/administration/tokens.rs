@@ -7,6 +7,7 @@ use crate::client_files::{write_client_directory, write_token_file};
 use crate::document::ClusterDocument;
 use crate::error::{ConfigError, WithPath, check_name, check_value};
 use crate::files::get_directory;
+use crate::previous_endpoints::save_previous_endpoints;
 use crate::previous_secrets::retain_current_secret;
 use crate::tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord};
 
@@ -29,7 +30,11 @@ impl ClusterDirectory {
     /// Gives the token `name` a new secret, and keeps the previous one valid. Returns the path of its client configuration.
     pub fn rotate_token(&mut self, name: &str) -> Result<PathBuf, ConfigError> {
         let index = self.find_token_index(name)?;
-        let requirement = "revoke its previous secret first, with `quorate token revoke NAME --previous`";
+        let requirement = format_args!(
+            "its last rotation is signed, and clients/{name} has the new secret. Run `quorate apply`, and start the bot with \
+             that secret. For a further rotation, then revoke its previous secret first, with \
+             `quorate token revoke {name} --previous`"
+        );
         check_value(!self.has_previous_secret(name), "token name", name, requirement)?;
         let (token, path, mut content) =
             (Token::generate(), self.layout.get_client_config_path(name), self.copy_content());
@@ -82,6 +87,7 @@ impl ClusterDirectory {
     ) -> Result<PathBuf, ConfigError> {
         let path = self.layout.get_client_config_path(name);
         write_client_directory(&path, document, token, &self.read_client_ca_pem()?)?;
+        save_previous_endpoints(&path, &self.load_previous_endpoints()?)?;
         Ok(path)
     }
 

@@ -53,8 +53,8 @@ pub fn migrate_directory(root: &Path) -> Result<MigratedDirectory> {
     })
 }
 
-/// Puts the old files back, so that the earlier release can start.
-pub fn restore_directory(root: &Path) -> Result<()> {
+/// Puts the old files back, so that the earlier release can start. `check_executors` must fail if one runs with the new files.
+pub fn restore_directory(root: &Path, check_executors: impl FnOnce(&ClusterDirectory) -> Result<()>) -> Result<()> {
     let (_lock, layout) = (lock_directory(root)?, ClusterLayout::new(root)?);
     let root = &layout.root;
     complete_exchange(root)?;
@@ -62,12 +62,36 @@ pub fn restore_directory(root: &Path) -> Result<()> {
         return Ok(());
     }
     ensure!(root.join(PREVIOUS).exists(), "{} has no files of an earlier release in {PREVIOUS}", root.display());
-    for config in ClusterDirectory::open(root)?.get_configs() {
+    let cluster = ClusterDirectory::open(root)?;
+    for config in cluster.get_configs() {
         let has_started = config.get_stored_document_path().exists();
         ensure!(!has_started, "{} is migrated, so the earlier release cannot start", config.data_dir.display());
     }
+    check_executors(&cluster)?;
+    check_old_files(root, &cluster)?;
+    drop(cluster);
     rename_durably(&root.join(PREVIOUS), &root.join(RESTORING))?;
     complete_exchange(root)
+}
+
+/// Fails if the old files lack a key of `cluster`, or permit a bot more. That change was made with this release, whose
+/// executors may have applied it.
+fn check_old_files(root: &Path, cluster: &ClusterDirectory) -> Result<()> {
+    let staging = ClusterLayout::new(&root.join(STAGING))?;
+    remove_directory(&staging.root)?;
+    conversion::convert_files(&ClusterLayout::new(&root.join(PREVIOUS))?, &staging, &ClusterLayout::new(root)?)?;
+    let old_cluster = ClusterDirectory::open(&staging.root)?;
+    let mut changes = cluster.get_document().list_increases(old_cluster.get_document());
+    let config = &cluster.get_configs()[0];
+    changes.extend(old_cluster.list_missing_keys(&config.name, &config.list_keys())?.iter().map(ToString::to_string));
+    remove_directory(&staging.root)?;
+    ensure!(
+        changes.is_empty(),
+        "nothing was undone, because that would revert changes since the migration: {}. If no executor has migrated its \
+         data, {PREVIOUS} is the cluster directory of the earlier release",
+        changes.join(", ")
+    );
+    Ok(())
 }
 
 /// `quorate dev` holds the same lock while it runs.
@@ -90,14 +114,22 @@ fn is_migrated(layout: &ClusterLayout) -> Result<bool> {
 
 fn complete_exchange(root: &Path) -> Result<()> {
     if root.join(STAGED).exists() {
-        // The staged files have its record payer.
-        remove_directory(&root.join(UNDONE))?;
+        archive_undone_files(root)?;
         exchange_entries(root, STAGED, PREVIOUS)?;
     }
     if root.join(RESTORING).exists() {
         exchange_entries(root, RESTORING, UNDONE)?;
     }
     Ok(())
+}
+
+/// They may hold the only copy of a key, or the authority of executors that have migrated.
+fn archive_undone_files(root: &Path) -> Result<()> {
+    if !root.join(UNDONE).exists() {
+        return Ok(());
+    }
+    let mut paths = (1..).map(|number| root.join(format!("{UNDONE}.{number}")));
+    rename_durably(&root.join(UNDONE), &paths.find(|path| !path.exists()).expect("a directory is finite"))
 }
 
 /// Moves the configuration of `root` to its subdirectory `outgoing`, and that of `incoming` to `root`.

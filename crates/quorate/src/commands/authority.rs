@@ -28,6 +28,8 @@ enum Operation {
     List,
     /// Create the secret of temporary signers in a cluster that has none.
     CreateSignerSecret,
+    /// Replace the key that pays for the epoch records. It takes effect only by a restart of all executors together.
+    RotateRecordPayer(KeySource),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -46,6 +48,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Operation::CreateSignerSecret => {
             cluster.create_signer_secret()?;
             print_line(format_args!("Created the secret of temporary signers.\n{NEXT_STEP}"))?;
+        }
+        Operation::RotateRecordPayer(source) => {
+            let keypair = source.load_or_generate_keypair()?;
+            let path = cluster.rotate_record_payer(&keypair)?;
+            print_line(format_args!(
+                "The record payer is {}; the previous key is kept in {}.\nOn Solana, fund it. After a final `quorate \
+                 stop`, end every executor, copy executors/NAME to each machine, and start all of them.",
+                keypair.get_public_key(),
+                path.display()
+            ))?;
         }
     }
     Ok(ExitCode::SUCCESS)

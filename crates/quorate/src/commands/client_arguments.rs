@@ -36,7 +36,7 @@ impl ClientArguments {
         while is_starting() && Instant::now() < deadline {
             tokio::time::sleep(POLLING_INTERVAL).await;
         }
-        Ok(Client::connect(ClientOptions { timeout, ..self.load_options()? }).await?)
+        Ok(Client::connect(ClientOptions { timeout, ..ClientOptions::load(&self.find_config_path()?)? }).await?)
     }
 
     fn find_config_path(&self) -> anyhow::Result<PathBuf> {
@@ -47,7 +47,7 @@ impl ClientArguments {
     }
 
     pub fn load_options(&self) -> anyhow::Result<ClientOptions> {
-        Ok(ClientOptions::load(&self.find_config_path()?)?)
+        load_operator_options(&self.find_config_path()?)
     }
 
     /// Returns the secrets that a rotation has replaced, the newest first.
@@ -78,6 +78,17 @@ impl ClientArguments {
         let output = if self.json { serde_json::to_string_pretty(json)? } else { text.to_string() };
         super::output::print_line(output)
     }
+}
+
+/// Reads the client.toml `path`, and adds the earlier URLs at which executors may still run after `quorate apply`.
+pub fn load_operator_options(path: &Path) -> anyhow::Result<ClientOptions> {
+    let mut options = ClientOptions::load(path)?;
+    // An unreadable list must not prevent a stop.
+    match quorate_config::load_previous_endpoints(path) {
+        Ok(endpoints) => options.endpoints.extend(endpoints),
+        Err(error) => _ = writeln!(std::io::stderr(), "warning: {error}"),
+    }
+    Ok(options)
 }
 
 fn read_client_config_path(data_dir: &Path) -> anyhow::Result<PathBuf> {

@@ -1,17 +1,18 @@
 //! Takes a cluster document to the executors.
 
 use std::process::ExitCode;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use futures::future::{join_all, select_all};
-use quorate_config::{AuthorityKey, ClusterDirectory, DocumentReceipt, GroupId, SignedDocument, Token};
+use futures::future::{join, join_all, select_all};
+use quorate_config::{ClusterDirectory, DocumentReceipt, Group, Member, SignedDocument};
 
+use super::document_target::DocumentTarget;
 use super::output::print_line;
 
 /// The document is signed, but a quorum may still lack it.
 pub const INCOMPLETE_EXIT_CODE: u8 = 3;
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub const POLLING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -27,71 +28,52 @@ impl Timeout {
     }
 }
 
-#[derive(PartialEq)]
-struct Target {
-    group: GroupId,
-    name: String,
-    url: String,
-    token: Token,
-}
-
+/// Every machine and URL at which an executor may run.
 pub struct Distribution {
-    client: reqwest::Client,
-    authority_key: AuthorityKey,
-    targets: Vec<Target>,
+    targets: Vec<Rc<DocumentTarget>>,
 }
 
 impl Distribution {
     pub fn new(cluster: &ClusterDirectory) -> anyhow::Result<Self> {
-        let authorities = reqwest::Certificate::from_pem_bundle(cluster.read_trusted_authorities()?.as_bytes())?;
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only(authorities).timeout(CALL_TIMEOUT).build()?;
-        let mut distribution = Self { client, authority_key: cluster.load_authority_key()?, targets: Vec::new() };
-        distribution.add_members(cluster)?;
+        let mut distribution = Self { targets: Vec::new() };
+        distribution.add_members(cluster, cluster.get_document().iter_members())?;
+        distribution.add_members(cluster, &cluster.list_previous_members()?)?;
         Ok(distribution)
     }
 
-    /// Adds the addresses of the directory's present document.
-    pub fn add_members(&mut self, cluster: &ClusterDirectory) -> anyhow::Result<()> {
-        let groups = cluster.get_document().groups.iter();
-        for (group, member) in groups.flat_map(|group| group.executors.iter().map(|member| (group.name, member))) {
-            let url = format!("{}/v1/cluster", member.api_url.trim_end_matches('/'));
-            let target = Target { group, name: member.name.clone(), url, token: cluster.derive_apply_token(member)? };
-            if !self.targets.contains(&target) {
-                self.targets.push(target);
+    pub fn add_members<'a>(
+        &mut self,
+        cluster: &ClusterDirectory,
+        members: impl IntoIterator<Item = &'a Member>,
+    ) -> anyhow::Result<()> {
+        for member in members {
+            if self.find_target(member).is_none() {
+                self.targets.push(Rc::new(DocumentTarget::new(cluster, member)?));
             }
         }
         Ok(())
     }
 
-    /// Offers `document` to every executor once. Returns each one's name with its reply.
-    pub async fn offer_document(&self, document: &SignedDocument) -> Vec<(&str, anyhow::Result<DocumentReceipt>)> {
-        let receipts = join_all(self.targets.iter().map(|target| self.post_document(target, document))).await;
-        self.targets.iter().map(|target| target.name.as_str()).zip(receipts).collect()
+    pub fn get_targets(&self) -> &[Rc<DocumentTarget>] {
+        &self.targets
     }
 
-    /// Offers `document` to the executor `name`, and returns whether it reports an intact disk.
-    pub async fn is_intact_member(&self, name: &str, document: &SignedDocument) -> bool {
-        let Some(target) = self.targets.iter().rfind(|target| target.name == name) else { return false };
-        self.post_document(target, document).await.is_ok_and(|receipt| receipt.is_intact_member)
-    }
-
-    /// Returns the executors' documents that `document` does not cover.
-    pub async fn list_foreign_documents(&self, document: &SignedDocument) -> Vec<SignedDocument> {
-        let receipts = self.offer_document(document).await.into_iter().filter_map(|(_, receipt)| receipt.ok());
-        let parse_document =
-            |receipt: DocumentReceipt| SignedDocument::parse(&receipt.other_document?, &self.authority_key).ok();
-        let mut others = Vec::from_iter(receipts.filter_map(parse_document));
-        others.retain(|other| !document.get_lineage().covers(other.get_id()));
-        others.sort_by_key(SignedDocument::get_id);
-        others.dedup_by_key(|other| other.get_id());
-        others
+    /// Returns the target with the machine and the URL of `member`.
+    pub fn find_target(&self, member: &Member) -> Option<&DocumentTarget> {
+        let mut targets = self.targets.iter().map(Rc::as_ref);
+        targets.find(|target| target.peer_public_key == member.peer_public_key && target.api_url == member.api_url)
     }
 
     /// Offers `document` until an executor of each group knows that no quorum can lack it. Prints the result, and returns the exit code.
+    ///
+    /// A machine that `document` replaces gets it once, which ends its process. It may be compromised, so its receipt
+    /// does not count.
     pub async fn distribute_document(&self, document: &SignedDocument, timeout: &Timeout) -> anyhow::Result<ExitCode> {
         let (id, deadline) = (document.get_id(), timeout.compute_deadline());
-        let waits = document.groups.iter().map(|group| self.wait_for_group(group.name, document, deadline));
-        let mut problems = join_all(waits).await.concat();
+        let waits = document.groups.iter().map(|group| self.wait_for_group(group, document, deadline));
+        let replaced_targets = self.targets.iter().filter(|target| !target.is_member(document));
+        let offers = replaced_targets.map(|target| target.offer_document(document));
+        let mut problems = join(join_all(waits), join_all(offers)).await.0.concat();
         if problems.is_empty() {
             print_line(format_args!("Document {id} is in force, and no quorum lacks it."))?;
             return Ok(ExitCode::SUCCESS);
@@ -103,10 +85,13 @@ impl Distribution {
     }
 
     /// Returns nothing once an executor of `group` knows that no quorum can lack `document`, or else each one's problem.
-    async fn wait_for_group(&self, group: GroupId, document: &SignedDocument, deadline: Instant) -> Vec<String> {
-        let targets = self.targets.iter().filter(|target| target.group == group);
-        let mut calls =
-            Vec::from_iter(targets.map(|target| Box::pin(self.wait_for_members(target, document, deadline))));
+    async fn wait_for_group(&self, group: &Group, document: &SignedDocument, deadline: Instant) -> Vec<String> {
+        let is_in_group = |target: &&Rc<DocumentTarget>| {
+            group.executors.iter().any(|member| member.peer_public_key == target.peer_public_key)
+        };
+        let targets = self.targets.iter().filter(is_in_group);
+        let mut calls = Vec::from_iter(targets.map(|target| Box::pin(wait_for_members(target, document, deadline))));
+        assert!(!calls.is_empty(), "no target is a member of group {}", group.name);
         let mut problems = Vec::new();
         while !calls.is_empty() {
             let (result, _, other_calls) = select_all(calls).await;
@@ -116,28 +101,15 @@ impl Distribution {
         }
         problems
     }
+}
 
-    async fn wait_for_members(
-        &self,
-        target: &Target,
-        document: &SignedDocument,
-        deadline: Instant,
-    ) -> anyhow::Result<()> {
-        loop {
-            let result = self.post_document(target, document).await.and_then(check_receipt);
-            if result.is_ok() || Instant::now() >= deadline {
-                return result.with_context(|| target.name.clone());
-            }
-            tokio::time::sleep(POLLING_INTERVAL).await;
+async fn wait_for_members(target: &DocumentTarget, document: &SignedDocument, deadline: Instant) -> anyhow::Result<()> {
+    loop {
+        let result = target.offer_document(document).await.and_then(check_receipt);
+        if result.is_ok() || Instant::now() >= deadline {
+            return result.with_context(|| target.name.clone());
         }
-    }
-
-    async fn post_document(&self, target: &Target, document: &SignedDocument) -> anyhow::Result<DocumentReceipt> {
-        let request = self.client.post(&target.url).bearer_auth(target.token.expose_secret());
-        let response = request.body(document.to_text()).send().await?;
-        let status = response.status();
-        ensure!(status.is_success(), "{status}: {}", response.text().await?);
-        Ok(response.json().await?)
+        tokio::time::sleep(POLLING_INTERVAL).await;
     }
 }
 
@@ -149,4 +121,69 @@ fn check_receipt(receipt: DocumentReceipt) -> anyhow::Result<()> {
         receipt.awaited_executors.join(", ")
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::TcpListener;
+
+    use quorate_config::{ClusterPlan, Machine, initialize_cluster};
+
+    use super::*;
+
+    /// Answers every request with a receipt that awaits no executor. Returns its port.
+    fn start_server() -> u16 {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (port, body) =
+            (listener.local_addr().unwrap().port(), serde_json::json!(DocumentReceipt::default()).to_string());
+        std::thread::spawn(move || {
+            for mut reader in listener.incoming().flatten().map(BufReader::new) {
+                let lines = (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+                let length = lines.filter_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).last();
+                _ = reader.read_exact(&mut vec![0; length.unwrap_or(0)]);
+                _ = write!(reader.get_mut(), "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+            }
+        });
+        port
+    }
+
+    /// Only the first executor, main-1, answers. The others' ports accept connections and stay silent.
+    fn create_cluster() -> (ClusterDirectory, tempfile::TempDir, [TcpListener; 2]) {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = listeners.iter().map(|listener| listener.local_addr().unwrap().port());
+        let mut text = "ledger = { submission_address = '127.0.0.1:1', feed_address = '127.0.0.1:2' }\n".to_owned();
+        text += "regions.main.ledger_rtt_ms = 1\n";
+        for (number, port) in (1..).zip([start_server()].into_iter().chain(ports)) {
+            text += &format!("[[regions.main.machines]]\naddress = '127.0.0.1'\napi_port = {port}\n");
+            text += &format!("peer_port = {number}\ncatch_up_port = {number}\n");
+        }
+        let directory = tempfile::tempdir().unwrap();
+        initialize_cluster(&ClusterPlan::parse(&text).unwrap(), directory.path()).unwrap();
+        (ClusterDirectory::open(directory.path()).unwrap(), directory, listeners)
+    }
+
+    #[tokio::test]
+    async fn receipt_of_a_replaced_machine_does_not_complete_the_distribution() {
+        let (mut cluster, _directory, _listeners) = create_cluster();
+        let distribution = Distribution::new(&cluster).unwrap();
+        let exit_code = distribution.distribute_document(cluster.get_document(), &Timeout { timeout_s: 60 }).await;
+        assert_eq!(exit_code.unwrap(), ExitCode::SUCCESS);
+        cluster.replace_machine("main-1", &Machine::from_address("127.0.0.2".parse().unwrap())).unwrap();
+        let exit_code = distribution.distribute_document(cluster.get_document(), &Timeout { timeout_s: 0 }).await;
+        assert_eq!(exit_code.unwrap(), INCOMPLETE_EXIT_CODE.into());
+    }
+
+    #[test]
+    fn lookup_that_outlasts_the_timeout_of_a_call_does_not_fail_it() {
+        let (cluster, _directory, _listeners) = create_cluster();
+        let member = cluster.get_configs()[0].get_own_member();
+        let member = Member { api_url: member.api_url.replace("127.0.0.1", "localhost"), ..member.clone() };
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap();
+        let target = DocumentTarget::new(&cluster, &member).unwrap();
+        // A lookup runs on the blocking thread.
+        runtime.spawn_blocking(|| std::thread::sleep(Duration::from_secs(3)));
+        runtime.block_on(target.offer_document(cluster.get_document())).unwrap();
+    }
 }

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use quorate_api::proto::{Configuration, ExecutorStatus, FeePayerStatus};
-use quorate_client::ClientOptions;
 use quorate_config::PublicKey;
 
+use super::client_arguments::load_operator_options;
 use super::cluster_arguments::ClusterArguments;
 use super::key_source::KeySource;
 use super::output::print_line;
@@ -68,7 +68,7 @@ impl SlotSource {
         }
         let path =
             self.config.as_ref().context("expected --config FILE, QUORATE_CLIENT_CONFIG or --current-slot SLOT")?;
-        let status = ClusterStatus::collect(&ClusterGroups::discover(&ClientOptions::load(path)?).await?).await;
+        let status = ClusterStatus::collect(&ClusterGroups::discover(&load_operator_options(path)?).await?).await;
         if let Some(failure) = status.failures.first() {
             bail!("every executor must answer, but {} does not: {}", failure.executor, failure.message);
         }

@@ -2,16 +2,20 @@
 
 use std::process::ExitCode;
 
+use anyhow::ensure;
+use quorate_config::ClusterDirectory;
 use quorate_migration::{MigratedDirectory, migrate_directory, restore_directory};
 
 use super::cluster_arguments::ClusterArguments;
+use super::cluster_snapshot::ClusterSnapshot;
+use super::distribution::Distribution;
 use super::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
-    /// Puts the earlier release's files back. That release starts only if no executor has migrated its data.
+    /// Puts the earlier release's files back. Fails if an executor runs with migrated data, which that release cannot read.
     #[arg(long)]
     undo: bool,
 }
@@ -19,7 +23,7 @@ pub struct Arguments {
 pub fn run(Arguments { cluster, undo }: Arguments) -> anyhow::Result<ExitCode> {
     let root = cluster.get_root();
     if undo {
-        restore_directory(root)?;
+        restore_directory(root, check_no_executor_runs)?;
         print_line(format_args!("{} has the files of the earlier release.", root.display()))?;
         return Ok(ExitCode::SUCCESS);
     }
@@ -37,4 +41,18 @@ pub fn run(Arguments { cluster, undo }: Arguments) -> anyhow::Result<ExitCode> {
         previous_directory.display(),
     ))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// An executor opens its API only once its data is migrated.
+#[tokio::main(flavor = "current_thread")]
+async fn check_no_executor_runs(cluster: &ClusterDirectory) -> anyhow::Result<()> {
+    let snapshot = ClusterSnapshot::collect(cluster, &mut Distribution::new(cluster)?, |_| true).await?;
+    let names = Vec::from_iter(snapshot.replies.iter().map(|reply| reply.target.name.as_str()));
+    ensure!(
+        names.is_empty(),
+        "nothing was undone, because the earlier release cannot read the migrated data of {}. Start the other executors \
+         with this release",
+        names.join(", ")
+    );
+    Ok(())
 }

@@ -4,13 +4,13 @@ use std::net::IpAddr;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::{bail, ensure};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use anyhow::ensure;
 use quorate_config::{ClusterDirectory, Host, Machine};
 
 use super::cluster_arguments::ClusterArguments;
+use super::cluster_snapshot::ClusterSnapshot;
 use super::distribution::{Distribution, INCOMPLETE_EXIT_CODE, POLLING_INTERVAL, Timeout};
+use super::document_target::DocumentTarget;
 use super::output::print_line;
 
 #[derive(clap::Args)]
@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Also waits until the new machine is a member with the whole history.
     #[arg(long, conflicts_with = "offline")]
     wait: bool,
-    /// Only signs the change and writes the files, whatever the state of the other executors. `quorate apply` completes it.
+    /// Only signs the change and writes the files, however few other executors are up. `quorate apply` completes it.
     #[arg(long)]
     offline: bool,
     #[command(flatten)]
@@ -65,9 +65,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_line(format_args!("Resuming the replacement of {name}, whose new keys stay."))?;
     } else {
         cluster.check_replacement(name, &machine)?;
-        if !arguments.offline {
-            check_other_members(&cluster, &distribution, name, timeout.compute_deadline()).await?;
-        }
+        check_other_members(&cluster, &mut distribution, name, arguments.offline, timeout.compute_deadline()).await?;
         cluster.replace_machine(name, &machine)?;
         print_line(format_args!("{name} has new keys and the address {address}."))?;
     }
@@ -79,17 +77,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_line("Run `quorate apply`, after which the other executors accept only the new machine.")?;
         return Ok(ExitCode::SUCCESS);
     }
-    distribution.add_members(&cluster)?;
+    // The new machine gets the document in its files, and no token goes to its address, where the old one may still run.
     let exit_code = distribution.distribute_document(cluster.get_document(), timeout).await?;
     if exit_code != ExitCode::SUCCESS {
         return Ok(exit_code);
     }
     if arguments.wait {
-        let (distribution, document) = (Distribution::new(&cluster)?, cluster.get_document().clone());
+        let target =
+            DocumentTarget::new(&cluster, cluster.get_configs()[cluster.find_executor(name)?].get_own_member())?;
         // A copy can take hours, for which no revocation must wait.
         drop(cluster);
         let deadline = timeout.compute_deadline();
-        while !distribution.is_intact_member(name, &document).await {
+        while !target.query_document().await.is_ok_and(|receipt| receipt.is_intact_member) {
             if Instant::now() >= deadline {
                 print_line(format_args!(
                     "NOT COMPLETE: {name} is not yet a member with the whole history. Repeat the command."
@@ -105,43 +104,40 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The old disk is given up, so a quorum of the group's other disks must be intact. Waits for that until `deadline`.
+/// Fails if the other executors hold a document or a key that the directory lacks. The old machine may be compromised, so it
+/// has no say. Its disk is given up, so a quorum of the group's other disks must be intact, unless `is_offline`. Waits for
+/// that until `deadline`.
 async fn check_other_members(
     cluster: &ClusterDirectory,
-    distribution: &Distribution,
+    distribution: &mut Distribution,
     name: &str,
+    is_offline: bool,
     deadline: Instant,
 ) -> anyhow::Result<()> {
-    let (document, topology) = (cluster.get_document(), &cluster.get_configs()[cluster.find_executor(name)?].topology);
-    let (others, quorum_size) =
-        (topology.get_executor_names().iter().filter(|other| *other != name), topology.get_quorum_size());
+    let topology = &cluster.get_configs()[cluster.find_executor(name)?].topology;
+    let (names, quorum_size) = (topology.get_executor_names(), topology.get_quorum_size());
     loop {
-        let mut calls = FuturesUnordered::from_iter(
-            others.clone().map(async |other| (other.as_str(), distribution.is_intact_member(other, document).await)),
+        let snapshot = ClusterSnapshot::collect(cluster, distribution, |target| target.name != name).await?;
+        ensure!(
+            snapshot.list_foreign_documents(cluster.get_document()).is_empty(),
+            "nothing was signed, because an executor holds a document of another copy of the cluster directory; run `quorate apply`"
         );
-        let (mut intact_count, mut lacking_names) = (0, Vec::new());
-        while intact_count < quorum_size
-            && let Some((other, is_intact)) = calls.next().await
-        {
-            intact_count += usize::from(is_intact);
-            lacking_names.extend((!is_intact).then_some(other));
+        snapshot.check_keys(cluster)?;
+        let is_intact = |other: &str| {
+            snapshot.replies.iter().any(|reply| reply.target.name == other && reply.receipt.is_intact_member)
+        };
+        let lacking_names = names.iter().map(String::as_str).filter(|other| *other != name && !is_intact(other));
+        let mut lacking_names = Vec::from_iter(lacking_names);
+        if is_offline || names.len() - 1 - lacking_names.len() >= quorum_size {
+            return Ok(());
         }
-        if intact_count >= quorum_size {
-            break;
-        }
-        if Instant::now() >= deadline {
-            lacking_names.sort_unstable();
-            bail!(
-                "nothing was signed, because a replacement needs {quorum_size} other members with the whole history, and these \
-                 are unreachable or lack it: {}. See `quorate status`. If the old machine is lost anyway, pass --offline",
-                lacking_names.join(", ")
-            );
-        }
+        lacking_names.sort_unstable();
+        ensure!(
+            Instant::now() < deadline,
+            "nothing was signed, because a replacement needs {quorum_size} other members with the whole history, and these \
+             are unreachable or lack it: {}. See `quorate status`. If the old machine is lost anyway, pass --offline",
+            lacking_names.join(", ")
+        );
         tokio::time::sleep(POLLING_INTERVAL).await;
     }
-    ensure!(
-        distribution.list_foreign_documents(document).await.is_empty(),
-        "nothing was signed, because an executor holds a document of another copy of the cluster directory; run `quorate apply`"
-    );
-    Ok(())
 }

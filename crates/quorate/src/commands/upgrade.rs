@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use quorate_config::{ClusterDirectory, ClusterVersion};
 
 use super::cluster_arguments::ClusterArguments;
+use super::cluster_snapshot::ClusterSnapshot;
 use super::distribution::{Distribution, Timeout};
 use super::output::print_line;
 
@@ -34,7 +35,13 @@ pub async fn run(
     Arguments { cluster, timeout, operation: Operation::Finalize }: Arguments,
 ) -> anyhow::Result<ExitCode> {
     let mut cluster = cluster.open_directory()?;
-    let distribution = Distribution::new(&cluster)?;
+    let mut distribution = Distribution::new(&cluster)?;
+    let snapshot = ClusterSnapshot::collect(&cluster, &mut distribution, |_| true).await?;
+    ensure!(
+        snapshot.list_foreign_documents(cluster.get_document()).is_empty(),
+        "nothing was finalized, because an executor holds a document of another copy of the cluster directory; run \
+         `quorate apply` first"
+    );
     let (present, newest) = (cluster.get_document().cluster_version, ClusterVersion::NEWEST);
     if present == newest {
         print_line(format_args!("The directory has cluster_version {}, which is this release's.", newest.0))?;
@@ -53,7 +60,11 @@ pub async fn run(
 /// Fails unless every executor has the directory's document and this release. Returns the newest slot.
 async fn check_executors(cluster: &ClusterDirectory, distribution: &Distribution) -> anyhow::Result<u64> {
     let mut newest_slot = 0;
-    for (name, receipt) in distribution.offer_document(cluster.get_document()).await {
+    let document = cluster.get_document();
+    let targets =
+        document.iter_members().map(|member| distribution.find_target(member).expect("each member is a target"));
+    let offers = targets.map(async |target| (&target.name, target.offer_document(document).await));
+    for (name, receipt) in futures::future::join_all(offers).await {
         let receipt = receipt.with_context(|| format!("every executor must answer, but {name} does not"))?;
         ensure!(receipt.other_document.is_none(), "{name} has another document; run `quorate apply` first");
         let (actual, expected) = (receipt.max_cluster_version, ClusterVersion::NEWEST.0);

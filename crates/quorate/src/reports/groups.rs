@@ -1,5 +1,7 @@
 //! The executors that a command calls: those of every group in the cluster document.
 
+use std::collections::HashSet;
+
 use anyhow::bail;
 use quorate_client::{ClientOptions, ExecutorClient, ExecutorGroup};
 use quorate_types::{GroupId, IntentKey, PartitionMap};
@@ -24,8 +26,11 @@ impl ClusterGroups {
 
     /// Fails if the cluster has further groups than the result.
     pub async fn discover(options: &ClientOptions) -> anyhow::Result<Self> {
-        let cluster = Self::discover_unchecked(options).await?;
+        let mut cluster = Self::discover_unchecked(options).await?;
         if !cluster.has_document() {
+            // An executor's earlier URLs follow its present one.
+            let mut names = HashSet::new();
+            cluster.groups[0].executors.retain(|executor| names.insert(executor.get_name().to_owned()));
             let (statuses, _) = call_all(&cluster.groups[0].executors, ExecutorClient::get_status).await;
             if statuses.iter().any(|status| status.group_count > 1) {
                 bail!(UNKNOWN_GROUPS_MESSAGE);

@@ -263,3 +263,21 @@ async fn superseding_from_a_backup_with_another_period_length_keeps_the_count_of
     assert_apply(backup.path(), &["--supersede", "--timeout-s=60"], 0, "in force");
     assert_eq!(crate::spending::submit_transfer(&cluster, 0, "beyond", 1).await, "period_limit_exceeded");
 }
+
+#[tokio::test]
+async fn rejected_apply_leaves_its_document_at_no_executor() {
+    let cluster = TestCluster::start().await;
+    let copies = [(); 2].map(|()| copy_cluster_directory(&cluster));
+    let first_id = cluster.open_directory().get_document().get_id();
+    apply_fault(&cluster, FaultKind::Partition { one_way: false }, &["ap-northeast"]);
+    edit_cluster_file(copies[0].path(), add_transfer_limit);
+    // The partition does not cut the operator off, so the document goes to one executor of the majority.
+    let mut directory = ClusterDirectory::open(copies[0].path()).unwrap();
+    directory.save_changes(directory.read_pending_changes().unwrap(), &[]).unwrap();
+    directory.get_document().save(&cluster.cluster.get_executor_config(0).get_document_path()).unwrap();
+    wait_for_document(&cluster, 0..4, directory.get_document().get_id()).await;
+
+    ClusterDirectory::open(copies[1].path()).unwrap().add_token(&TokenGrant::new("other", [Scope::Read], 1)).unwrap();
+    assert_apply(copies[1].path(), &["--timeout-s=60"], 1, "another copy of the cluster directory");
+    assert_eq!(get_configuration(&cluster, 4).await["document"], first_id.to_string());
+}

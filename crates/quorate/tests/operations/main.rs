@@ -7,5 +7,6 @@
 mod bot;
 mod containers;
 mod deployment;
+mod directory_checks;
 mod procedures;
 mod upgrades;

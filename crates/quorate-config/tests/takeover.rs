@@ -1,0 +1,105 @@
+//! A directory that takes over from another copy, and revocations that `quorate apply` must be able to complete.
+
+mod common;
+
+use std::fs;
+
+use common::{CLUSTER_FILE, assert_error, create_cluster};
+use quorate_config::{ClusterDirectory, ClusterDocument, ClusterVersion, KeyAlgorithm, Keypair, Machine};
+
+#[test]
+fn successor_keeps_the_upgrade_of_the_superseded_document() {
+    let (_, directory) = create_cluster(CLUSTER_FILE);
+    let cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let own = ClusterDocument::clone(cluster.get_document());
+    let [older, newer] = [own.cluster_version.0 - 1, own.cluster_version.0 + 1].map(ClusterVersion);
+    for (cluster_version, expected) in [(older, (own.cluster_version, 0)), (newer, (newer, 70))] {
+        let mut pending = cluster.read_pending_changes().unwrap();
+        let foreign = ClusterDocument { cluster_version, cluster_version_slot: 70, ..own.clone() };
+        assert_eq!(cluster.adopt_irreversible_changes(&mut pending, &foreign).unwrap(), []);
+        assert_eq!((pending.content.cluster_version, pending.content.cluster_version_slot), expected);
+    }
+}
+
+#[test]
+fn successor_restores_no_machine_that_this_directory_has_replaced() {
+    let (_, directory) = create_cluster(CLUSTER_FILE);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let foreign = cluster.get_document().clone();
+    cluster.replace_machine("us-east-1", &Machine::from_address("10.1.0.9".parse().unwrap())).unwrap();
+    let mut pending = cluster.read_pending_changes().unwrap();
+    assert_eq!(cluster.adopt_irreversible_changes(&mut pending, &foreign).unwrap(), []);
+    assert_eq!(pending.content.groups, cluster.get_document().groups);
+}
+
+#[test]
+fn secret_that_the_other_copy_has_revoked_is_an_increase() {
+    let (_, directory) = create_cluster(CLUSTER_FILE);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let backup = cluster.get_document().clone();
+    cluster.rotate_token("liquidator").unwrap();
+    // A repetition of an interrupted rotation must not lead to the removal of the secret in use.
+    assert_error(cluster.rotate_token("liquidator"), "Run `quorate apply`, and start the bot with that secret");
+    cluster.revoke_previous_secret("liquidator").unwrap();
+    assert_eq!(cluster.get_document().list_increases(&backup), ["token.liquidator.sha256"]);
+}
+
+#[test]
+fn default_fee_payer_that_the_directory_lacks_is_a_missing_key() {
+    let (_, directory) = create_cluster(CLUSTER_FILE);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    cluster.add_fee_payer(&Keypair::generate(KeyAlgorithm::Ed25519)).unwrap();
+    let mut keys = cluster.get_configs()[0].list_keys();
+    assert!(cluster.list_missing_keys("us-east-1", &keys).unwrap().is_empty());
+    keys[1].default_from_slot = Some(9);
+    assert_eq!(cluster.list_missing_keys("us-east-1", &keys).unwrap(), [&keys[1]]);
+}
+
+#[test]
+fn fetched_list_of_retired_fee_payers_loses_no_address() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let [fetched, own] = [(); 2].map(|()| Keypair::generate(KeyAlgorithm::Ed25519));
+    fs::write(initialized.configs[3].get_retired_fee_payers_path(), format!("{}\n", fetched.get_public_key())).unwrap();
+    cluster.add_fee_payer(&own).unwrap();
+    cluster.retire_fee_payer(own.get_public_key(), 0).unwrap();
+    for config in &initialized.configs {
+        let text = fs::read_to_string(config.get_retired_fee_payers_path()).unwrap();
+        assert!([&fetched, &own].iter().all(|key| text.contains(&key.get_public_key().to_string())), "{text}");
+    }
+}
+
+#[test]
+fn revocation_of_the_last_token_leaves_no_pending_change() {
+    let (_, directory) = create_cluster(CLUSTER_FILE);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    ["liquidator", "operator"].into_iter().for_each(|name| cluster.revoke_token(name).unwrap());
+    assert_eq!(cluster.read_pending_changes().unwrap().changes, []);
+}
+
+#[test]
+fn replacement_keeps_the_order_of_regions_that_are_inline_tables() {
+    let mut text =
+        "ledger = { submission_address = '10.0.0.1:1', feed_address = '10.0.0.1:2' }\n[regions]\n".to_owned();
+    for (number, name) in (1..).zip(["us", "eu", "ap"]) {
+        text += &format!("{name} = {{ ledger_rtt_ms = 1, machines = [{{ address = '10.{number}.0.1' }}] }}\n");
+    }
+    for regions in ["'us', 'eu'", "'us', 'ap'", "'eu', 'ap'"] {
+        text += &format!("[[link]]\nregions = [{regions}]\nrtt_ms = 1\n");
+    }
+    let (_, directory) = create_cluster(&text);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    cluster.replace_machine("us-1", &Machine::from_address("10.1.0.9".parse().unwrap())).unwrap();
+    assert_eq!(cluster.read_pending_changes().unwrap().changes, []);
+}
+
+#[test]
+fn record_payer_rotation_keeps_the_previous_key_and_rejects_a_used_one() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let new_key = Keypair::generate(KeyAlgorithm::Ed25519);
+    let old_key = Keypair::load(KeyAlgorithm::Ed25519, &cluster.rotate_record_payer(&new_key).unwrap()).unwrap();
+    assert_eq!(old_key.get_public_key(), initialized.configs[0].record_payer.address);
+    [old_key, new_key].iter().for_each(|key| assert_error(cluster.rotate_record_payer(key), "already used this key"));
+    cluster.get_configs().iter().for_each(|config| drop(config.load_record_payer().unwrap()));
+}
