@@ -1,7 +1,7 @@
 //! The lamports and tokens that an instruction of the System, Token, Token-2022 or Associated Token Account program moves.
 //!
-//! The Token programs' instructions are those of spl-token-interface 3.0.0 and spl-token-2022-interface 3.1.1. Any
-//! other may move an unknown amount.
+//! The Token programs' instructions are those of spl-token-interface 3.0.0 and spl-token-2022-interface 3.1.1, and
+//! the Associated Token Account program's those of its interface 2.0.0. Any other may move an unknown amount.
 
 use solana_address::Address;
 use solana_instruction::Instruction;
@@ -27,9 +27,6 @@ const MAX_ASSOCIATED_ACCOUNT_BYTES: u64 = TOKEN_ACCOUNT_BYTES + 1 + 5 * 4 + 8 + 
 /// It also has the extensions that an owner can add: ConfidentialTransferAccount (295), ConfidentialTransferFeeAmount
 /// (64), MemoTransfer (1) and CpiGuard (1).
 const MAX_TOKEN_2022_ACCOUNT_BYTES: u64 = MAX_ASSOCIATED_ACCOUNT_BYTES + 4 * 4 + 295 + 64 + 1 + 1;
-/// The one instruction of the Associated Token Account program that creates no account. It moves tokens only between
-/// two accounts of the signing wallet.
-pub(super) const RECOVER_NESTED_TAG: u8 = 2;
 /// The first eight bytes, big-endian, of the instructions of the token metadata and token group interfaces.
 const INTERFACE_DISCRIMINATORS: [u64; 9] = [
     0xd2e1_1ea2_58b8_4d8d,
@@ -65,15 +62,43 @@ pub(super) enum TokenAmount {
     UnknownMint(&'static str),
 }
 
+pub(super) enum AssociatedInstruction {
+    /// Create or CreateIdempotent.
+    Create,
+    /// It moves tokens only between two accounts of the signing wallet.
+    RecoverNested,
+}
+
+/// Returns `None` for an unknown instruction of the Associated Token Account program. CreateWithArgs is one, and lets its
+/// caller choose the size of the account whose rent it pays.
+pub(super) fn parse_associated_instruction(data: &[u8]) -> Option<AssociatedInstruction> {
+    match data {
+        [] | [0 | 1] => Some(AssociatedInstruction::Create),
+        [2] => Some(AssociatedInstruction::RecoverNested),
+        _ => None,
+    }
+}
+
+impl Amounts {
+    fn from_unknown_instruction(cause: &'static str) -> Self {
+        Self { lamports: 0, has_unstated_lamports: true, tokens: TokenAmount::UnknownMint(cause) }
+    }
+}
+
 /// `instruction` must be no batch. `is_own_key` tells whether an address is a configured fee payer or authority.
 pub(super) fn count_amounts(instruction: &Instruction, rent: Rent, is_own_key: &dyn Fn(&Address) -> bool) -> Amounts {
     let program = &instruction.program_id;
     let lamports = if *program == SYSTEM_PROGRAM {
         parse_lamport_move(&instruction.data).map_or(0, |lamport_move| lamport_move.lamports)
-    } else if *program == ASSOCIATED_TOKEN_PROGRAM && instruction.data != [RECOVER_NESTED_TAG] {
+    } else if *program == ASSOCIATED_TOKEN_PROGRAM {
         // The mint determines the size of a Token-2022 account, and is not among the pinned accounts.
         let is_plain = get_account(instruction, 5) == Some(TOKEN_PROGRAM);
-        rent.compute_exempt_lamports(if is_plain { TOKEN_ACCOUNT_BYTES } else { MAX_ASSOCIATED_ACCOUNT_BYTES })
+        let data_bytes = if is_plain { TOKEN_ACCOUNT_BYTES } else { MAX_ASSOCIATED_ACCOUNT_BYTES };
+        match parse_associated_instruction(&instruction.data) {
+            Some(AssociatedInstruction::Create) => rent.compute_exempt_lamports(data_bytes),
+            Some(AssociatedInstruction::RecoverNested) => 0,
+            None => return Amounts::from_unknown_instruction("it is no known instruction of its program"),
+        }
     } else if let Some(index) = TOKEN_PROGRAMS.iter().position(|token_program| token_program == program) {
         return count_token_amounts(instruction, NATIVE_MINTS[index], rent, is_own_key);
     } else {
@@ -96,7 +121,8 @@ fn count_token_amounts(
             let lamports = if pays_own_key() { 0 } else { amount };
             Amounts { lamports, tokens: TokenAmount::Stated(native_mint, amount), ..no_amounts }
         }
-        [CLOSE_ACCOUNT | UNWRAP_LAMPORTS | WITHDRAW_EXCESS_LAMPORTS, ..] if pays_own_key() => no_amounts,
+        [UNWRAP_LAMPORTS, ..] if pays_own_key() => Amounts { tokens: TokenAmount::Unstated(native_mint), ..no_amounts },
+        [CLOSE_ACCOUNT | WITHDRAW_EXCESS_LAMPORTS, ..] if pays_own_key() => no_amounts,
         // The account may hold wrapped SOL.
         [CLOSE_ACCOUNT | UNWRAP_LAMPORTS, ..] => {
             Amounts { has_unstated_lamports: true, tokens: TokenAmount::Unstated(native_mint), ..no_amounts }
@@ -108,11 +134,7 @@ fn count_token_amounts(
         _ if moves_nothing(data) => no_amounts,
         _ => match find_token_amount(instruction) {
             Some(tokens) => Amounts { tokens, ..no_amounts },
-            None => Amounts {
-                has_unstated_lamports: true,
-                tokens: TokenAmount::UnknownMint("it is no known instruction of the Token programs"),
-                ..no_amounts
-            },
+            None => Amounts::from_unknown_instruction("it is no known instruction of the Token programs"),
         },
     }
 }

@@ -3,7 +3,7 @@
 use solana_address::Address;
 use solana_instruction::Instruction;
 
-use super::amounts::{NATIVE_MINTS, RECOVER_NESTED_TAG, moves_nothing};
+use super::amounts::{AssociatedInstruction, NATIVE_MINTS, moves_nothing, parse_associated_instruction};
 use super::instruction_rules::token_tag::*;
 use super::instruction_rules::{find_initial_authority, get_account, parse_lamport_move};
 use crate::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_PROGRAM, TOKEN_PROGRAMS};
@@ -55,7 +55,12 @@ impl Recipients<'_> {
         } else if TOKEN_PROGRAMS.contains(program) {
             let Some((recipient_index, mint_index)) = find_token_indexes(&instruction.data)? else { return Ok(()) };
             (recipient_index, program, mint_index.and_then(|index| get_account(instruction, index)))
-        } else if *program == ASSOCIATED_TOKEN_PROGRAM && instruction.data != [RECOVER_NESTED_TAG] {
+        } else if *program == ASSOCIATED_TOKEN_PROGRAM {
+            match parse_associated_instruction(&instruction.data) {
+                Some(AssociatedInstruction::Create) => {}
+                Some(AssociatedInstruction::RecoverNested) => return Ok(()),
+                None => return Err("is no known instruction of its program, so allowed_recipients cannot apply".into()),
+            }
             // The wallet can close the new account, and so gets its rent.
             let wallet = get_account(instruction, 2);
             if wallet.is_some_and(|wallet| self.is_listed(&wallet)) {

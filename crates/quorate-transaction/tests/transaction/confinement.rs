@@ -76,7 +76,8 @@ fn every_paying_instruction_needs_a_listed_or_own_recipient() {
         {
             let mut accounts = [ACCOUNT; 3];
             accounts[recipient_index] = recipient;
-            let call = create_call(program, &accounts, &[tag, &[0; 88]]);
+            let arguments: &[u8] = if program == ASSOCIATED_TOKEN_PROGRAM { &[] } else { &[0; 88] };
+            let call = create_call(program, &accounts, &[tag, arguments]);
             assert_eq!(find_violation(std::slice::from_ref(&call)), expected, "program={program}, tag={tag:?}");
             if program == TOKEN_PROGRAM {
                 assert_eq!(find_violation(&[create_batch(&[call])]), expected, "tag={tag:?}");

@@ -1,6 +1,6 @@
 //! Limits and caps see every instruction of the Token programs that moves value, inside a batch too, and the present rent.
 
-use quorate_transaction::RefusalReason::{ProgramNotAllowed, TransferLimitExceeded};
+use quorate_transaction::RefusalReason::{ProgramNotAllowed, RecipientNotAllowed, TransferLimitExceeded};
 use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
 use quorate_transaction::{
     AccountMeta, ActiveBuilder, Address, DataPrefix, Instruction, Limits, MintLimits, RefusalReason, Rent, SlotState,
@@ -140,7 +140,35 @@ fn unstated_lamports_go_to_a_stranger_only_without_a_limit() {
             .map(|limits| find_violation(limits, &pay(STRANGER)).map(|reason| reason == TransferLimitExceeded));
         assert_eq!(actual, [Some(true), Some(true), (data != [38]).then_some(true), None], "data={data:?}");
         let own_violation = find_violation(&create_limits([], &[NATIVE_MINT]), &pay(get_authority_address(0)));
-        assert_eq!(own_violation, (data == [47]).then_some(ProgramNotAllowed), "data={data:?}");
+        let expected =
+            (data == [47]).then_some(ProgramNotAllowed).or((data == [45, 0]).then_some(TransferLimitExceeded));
+        assert_eq!(own_violation, expected, "data={data:?}");
+    }
+}
+
+#[test]
+fn unwrap_without_an_amount_to_an_own_key_passes_without_a_limit_on_wrapped_sol() {
+    let unwrap = create_call(TOKEN_PROGRAM, &[ACCOUNT, get_fee_payer_address(0)], &[&[45, 0]]);
+    assert_eq!(find_violation(&create_limits([], &[MINT]), &[unwrap]), None);
+}
+
+#[test]
+fn unknown_instruction_of_the_associated_token_account_program_passes_no_limit() {
+    let accounts = [get_fee_payer_address(0), ACCOUNT, STRANGER, MINT, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM];
+    let unlimited = Limits { max_transfer_lamports: NO_LAMPORT_LIMIT, ..create_token_limits() };
+    let with_mint = Limits { mints: create_limits([], &[MINT]).mints, ..unlimited.clone() };
+    let with_recipients = Limits { allowed_recipients: Some(vec![STRANGER]), ..unlimited.clone() };
+    let find_violations = |data: &[u8]| {
+        let call = [create_call(ASSOCIATED_TOKEN_PROGRAM, &accounts, &[data])];
+        [&create_token_limits(), &with_mint, &with_recipients, &unlimited].map(|limits| find_violation(limits, &call))
+    };
+    for data in [&[][..], &[0], &[1], &[2]] {
+        assert_eq!(find_violations(data), [None; 4], "data={data:?}");
+    }
+    // The first is CreateWithArgs for an account of 10,240 bytes.
+    for data in [&[3, 0, 0, 0, 40, 0, 0][..], &[1, 0], &[2, 0], &[4]] {
+        let expected = [Some(TransferLimitExceeded), Some(TransferLimitExceeded), Some(RecipientNotAllowed), None];
+        assert_eq!(find_violations(data), expected, "data={data:?}");
     }
 }
 
