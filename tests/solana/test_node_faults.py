@@ -170,7 +170,7 @@ def test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback(clust
 
 
 @pytest.mark.usefixtures("shared_fallback")
-def test_executor_starts_without_its_own_node(cluster: Cluster) -> None:
+def test_start_waits_for_an_own_node_beside_a_fallback_while_the_peers_serve(cluster: Cluster) -> None:
     path = Path(cluster.executors[0]["config"])
     original = path.read_text()
     try:
@@ -178,9 +178,12 @@ def test_executor_starts_without_its_own_node(cluster: Cluster) -> None:
         path.write_text(original.replace(f'"{cluster.get_node_url(0)}"', '"http://127.0.0.1:1"', 1))
         assert cluster.get_node_url(0) == "http://127.0.0.1:1"
         cluster.run_command("heal")
-        cluster.wait_until_ready()
+        wait_until("the executor runs", lambda: cluster.call_api(0, "/readyz")[0] == 503)
+        height = cluster.node.get_height()
+        wait_until("a start would have ended", lambda: cluster.node.get_height() > height + 25)
         action = build_action([build_transfer(cluster.fee_payer, create_address(), SOL)])
-        assert cluster.submit_intent(action)["status"] == "submitted"
+        assert cluster.submit_intent(action, index=1)["status"] == "submitted"
+        assert cluster.call_api(0, "/readyz")[0] == 503
     finally:
         cluster.run_command("fault", "kill", cluster.list_names()[0])
         path.write_text(original)
@@ -189,17 +192,5 @@ def test_executor_starts_without_its_own_node(cluster: Cluster) -> None:
 
 
 @pytest.mark.usefixtures("shared_fallback")
-def test_shared_fallback_answers_a_landing_but_is_not_followed(cluster: Cluster) -> None:
-    def submit_transfer() -> Json | None:
-        action = build_action([build_transfer(cluster.fee_payer, create_address(), SOL)])
-        request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
-        status, answer = cluster.call_api(0, "/v1/intents?wait_ms=5000", request)
-        return answer if status == 200 and answer["status"] == "submitted" else None
-
-    cluster.run_command("fault", "node_errors", *cluster.list_names(), "--loss-percent=100")
-    try:
-        answer = wait_until("an intent is answered", submit_transfer)
-        assert all(cluster.get_status(index)["followed_slot"] < answer["slot"] for index in range(5))
-    finally:
-        cluster.run_command("heal")
-    cluster.wait_until_healthy()
+def test_shared_fallback_alone_lands_nothing_and_leaves_the_id_unused(cluster: Cluster) -> None:
+    test_id_stays_unused_while_every_node_fails(cluster, ["node_errors", "--loss-percent=100"], "ledger_unreachable")

@@ -88,13 +88,13 @@ pub struct SolanaConfig {
     pub rpc_url: String,
     /// A second node that only this executor uses. It replaces `rpc_url` for every purpose.
     pub own_fallback_rpc_url: Option<String>,
-    /// The nodes that get a call after the own ones have failed it. Executors may share them, so their blocks alone
-    /// never prove that a landing is absent.
+    /// Nodes that executors may share. One only confirms, with two peers, that blocks which the own nodes lack hold
+    /// nothing new.
     #[serde(default)]
     pub fallback_rpc_urls: Vec<String>,
     /// A Yellowstone gRPC server, which counts as an own node.
     pub geyser_url: Option<String>,
-    /// By the URL of a node: headers for every request to it, such as a provider's key.
+    /// By the URL of a node, or one of `send_rpc_urls`: headers for every request to it, such as a provider's key.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rpc_headers: BTreeMap<String, BTreeMap<String, String>>,
     /// The limit on the calls to each node.
@@ -273,7 +273,10 @@ impl SolanaConfig {
 
     /// Returns `send_rpc_urls` and `send_endpoints` in one form.
     pub fn list_send_endpoints(&self) -> Vec<SendEndpoint> {
-        let plain = self.send_rpc_urls.iter().map(|url| SendEndpoint { url: url.clone(), ..SendEndpoint::default() });
+        let plain = self.send_rpc_urls.iter().map(|url| {
+            let headers = self.rpc_headers.get(url).cloned().unwrap_or_default();
+            SendEndpoint { url: url.clone(), headers, ..SendEndpoint::default() }
+        });
         plain.chain(self.send_endpoints.iter().cloned()).collect()
     }
 

@@ -16,6 +16,6 @@ pub use simulated::{
     StateMessage, get_unix_time_ns,
 };
 pub use solana::{
-    Balance, EndpointSettings, FeePayerFilter, HeightAnchor, KeyLister, OwnPrice, PeerAnchor, Route, Simulation,
-    SimulationHandler, SolanaConnection, SolanaSettings, TableCache, TableEntries, TipReading,
+    Balance, EndpointSettings, FeePayerFilter, HeightAnchor, KeyLister, OwnPrice, Route, Simulation, SimulationHandler,
+    SolanaConnection, SolanaSettings, TableCache, TableEntries, TipReading,
 };

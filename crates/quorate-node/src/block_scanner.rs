@@ -48,12 +48,6 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    /// Gives the landings among `entries` outcomes, but does not count the final `block` as followed, so
-    /// `entries` may be incomplete.
-    pub async fn record_landings(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) {
-        self.store_landings(block, entries).await;
-    }
-
     /// Stores those landings among `entries` whose hashes this executor has inherited, and no others.
     pub async fn resolve_inherited_landings(&self, block: BlockTime, entries: impl Iterator<Item = BlockEntry>) {
         let fee_payers = self.get_fee_payers();

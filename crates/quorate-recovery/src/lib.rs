@@ -27,7 +27,7 @@ pub use audit::run_audits;
 pub use block_progress::{BlockProgress, LandingDigest};
 pub use disk_damage::{DiskDamage, assess_disk_damage};
 pub use gap_transfer::{LostCheckpoint, run_gap_transfer};
-pub use gaps::{FallbackCoverage, skip_blocks};
+pub use gaps::skip_blocks;
 pub use history::{HistoryProgress, HistoryTransfer};
 pub use history_gap::HistoryGap;
 pub use host::{Host, MembershipLink, ShardLink};

@@ -21,10 +21,19 @@ fn create_entry(payer: [u8; 32], memo: &[u8]) -> RecordEntry {
     RecordEntry { group: 0, fee_payer: payer.into(), signature: Signature([0; 64]), memo: Bytes::copy_from_slice(memo) }
 }
 
+fn create_superseding_record() -> EpochRecord {
+    let incarnations = Incarnations([Incarnation { slot: 1 << 40, counter: 0, nonce: 0 }; MAX_EXECUTOR_COUNT]);
+    EpochRecord { number: 1 << 20, incarnations, ..EpochRecord::default() }
+}
+
+/// Returns a record that the record payer has never signed, and that would supersede every executor.
+pub(crate) fn create_invented_entry(identity: RecordIdentity) -> RecordEntry {
+    create_entry(identity.payer, &identity.encode_memo(&create_superseding_record()))
+}
+
 /// Returns the records of a stranger and of another cluster, either of which would supersede every executor.
 pub(crate) fn create_foreign_entries() -> [RecordEntry; 2] {
-    let incarnations = Incarnations([Incarnation { slot: 1 << 40, counter: 0, nonce: 0 }; MAX_EXECUTOR_COUNT]);
-    let record = EpochRecord { number: 1 << 20, incarnations, ..EpochRecord::default() };
+    let record = create_superseding_record();
     let other_cluster = RecordIdentity { cluster_id: [8; 16], ..RECORD_IDENTITY };
     [
         create_entry([0xff; 32], &RECORD_IDENTITY.encode_memo(&record)),

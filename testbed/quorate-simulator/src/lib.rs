@@ -33,7 +33,7 @@ pub use caps::CapSettings;
 pub use client::{CallId, Hedging, Pin, Trigger};
 pub use costs::Costs;
 pub use epoch_records::RECORD_IDENTITY;
-pub use fault::{Fault, FaultKind, RollbackScope};
+pub use fault::{Fault, FaultKind, RollbackScope, SharedFallback};
 pub use groups::{GroupSettings, prepare_groups, run_groups};
 pub use history::{History, IntentHistory, StopEvent};
 pub use ledger::{ChainSettings, LandedRecord, Reception};

@@ -4,7 +4,6 @@
 
 mod balances;
 mod connect;
-mod fallback_blocks;
 mod identity;
 mod idle_balances;
 mod link;
@@ -21,11 +20,10 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerConnection, LedgerError, SolanaConnection, Subscription};
 use quorate_storage::{DataDirectory, OutcomeStore};
-use quorate_types::{Ownership, Slot};
+use quorate_types::{ExecutorSet, Ownership, Slot};
 use quorate_wire::LedgerDelay;
 
 pub use self::connect::connect_ledger;
-use self::fallback_blocks::FallbackReaders;
 use self::identity::IdentityCheck;
 pub use self::idle_balances::IdleBalances;
 use self::link::LedgerReport;
@@ -50,7 +48,8 @@ pub struct LedgerState {
     ledger_slot: AtomicU64,
     /// The first block that the scanner has not received; zero before it starts.
     next_block_slot: AtomicU64,
-    fallbacks: Mutex<FallbackReaders>,
+    /// For each shared fallback, the peers that are known not to have it as an own node.
+    independent_peers: Mutex<Vec<ExecutorSet>>,
 }
 
 impl LedgerState {
@@ -61,13 +60,12 @@ impl LedgerState {
         max_blockhash_age: Slot,
         ownership: Ownership,
     ) -> anyhow::Result<Self> {
+        let fallback_count = connection.as_solana().map_or(0, SolanaConnection::count_shared_fallbacks);
         Ok(Self {
             feed: ArcSwapOption::empty(),
             delay: AtomicCell::default(),
             identity: IdentityCheck::open(directory, max_blockhash_age)?,
-            fallbacks: Mutex::new(FallbackReaders::new(
-                connection.as_solana().map_or(0, SolanaConnection::count_shared_fallbacks),
-            )),
+            independent_peers: Mutex::new(vec![ExecutorSet::EMPTY; fallback_count]),
             connection,
             ownership,
             first_subscription: Mutex::new(Some(first_subscription)),
@@ -86,7 +84,7 @@ impl LedgerState {
         &self,
         followed_slot: Slot,
         store: &OutcomeStore,
-        skip_blocks: impl Fn(Slot) -> Option<Slot>,
+        mut skip_blocks: impl FnMut(Slot) -> Option<Slot>,
         mut handle_block: impl FnMut(Slot, Block) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.adopt_identity(followed_slot, store)?;
@@ -101,6 +99,15 @@ impl LedgerState {
         self.run_subscription("block", subscribe, |block| {
             handle_block(next_slot.swap(block.slot + 1, Ordering::Relaxed), self.select_owned(block)).map(|()| None)
         })
+    }
+
+    pub fn list_independent_peers(&self) -> Vec<ExecutorSet> {
+        self.independent_peers.lock().clone()
+    }
+
+    /// `find_peers` returns the peers that are known not to have the fallback of an index as an own node.
+    pub fn set_independent_peers(&self, find_peers: impl Fn(usize) -> ExecutorSet) {
+        self.independent_peers.lock().iter_mut().enumerate().for_each(|(index, peers)| *peers = find_peers(index));
     }
 
     /// Returns the part of `block` that concerns this executor's group.
@@ -145,7 +152,7 @@ impl LedgerState {
     fn run_subscription<T, R>(
         &self,
         kind: &'static str,
-        subscribe: impl Fn(bool) -> Result<Subscription<T>, LedgerError>,
+        mut subscribe: impl FnMut(bool) -> Result<Subscription<T>, LedgerError>,
         mut handle_message: impl FnMut(T) -> anyhow::Result<Option<R>>,
     ) -> anyhow::Result<R> {
         let (mut is_failing, mut has_gap) = (false, false);

@@ -7,13 +7,11 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use quorate_recovery::{
-    CatchUpStream, TransferCounts, run_audits, run_comparisons, run_gap_transfer, serve_transfers, skip_blocks,
-};
+use quorate_recovery::{CatchUpStream, TransferCounts, run_audits, run_comparisons, run_gap_transfer, serve_transfers};
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
-use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
+use quorate_types::{ExecutorIndex, ExecutorSet};
 use quorate_wire::{CatchUpFrame, CatchUpRequest};
 
 use super::Tasks;
@@ -109,14 +107,6 @@ impl Tasks {
                 tracing::warn!(%intent_key, slot, "a landing has lost its request, and is a theft unless a bot has sent it");
             },
         ))
-    }
-
-    /// See [`skip_blocks`].
-    pub(super) fn skip_blocks(&self, next_slot: Slot) -> Option<Slot> {
-        let fallbacks = self.node.get_driver().ledger.list_fallback_coverages();
-        let last_slot = block_on(skip_blocks(&*self.node, next_slot, &fallbacks, async |peer| self.connect(peer)))?;
-        tracing::warn!(first_slot = next_slot, last_slot, "copied the peers' landings in place of missing blocks");
-        Some(last_slot)
     }
 
     pub(super) fn run_repairs(&self) -> ! {

@@ -4,6 +4,7 @@ mod annotations;
 mod block_audit;
 mod catch_up;
 mod landing_search;
+mod missing_blocks;
 mod solana;
 
 use std::collections::BTreeSet;
@@ -57,14 +58,6 @@ impl Tasks {
             })
         });
         tasks.spawn("confirmations", Placement::Any, |tasks| tasks.record_confirmations());
-        for fallback_index in tasks.node.get_driver().ledger.list_fallback_readers() {
-            tasks.spawn("fallback-blocks", Placement::Any, move |tasks| {
-                tasks.node.get_driver().ledger.follow_fallback_blocks(fallback_index, |block| {
-                    tasks.node.scan_records(get_block_time(&block), &block.records);
-                    block_on(tasks.node.record_landings(get_block_time(&block), iter_entries(&block)));
-                })
-            });
-        }
         tasks.start_solana_tasks();
         let idle_balances = IdleBalances::open(tasks.node.get_driver().disk.directory.clone());
         if let Some(solana) = tasks.node.get_driver().ledger.get_solana() {
@@ -192,7 +185,8 @@ impl Tasks {
             solana.set_fee_payer_filter(Box::new(is_watched));
             solana.set_key_lister(Box::new(list_keys));
         }
-        let skip_blocks = |next_slot| self.skip_blocks(next_slot);
+        let mut fallback_checks = Vec::new();
+        let skip_blocks = |next_slot| self.skip_blocks(next_slot, &mut fallback_checks);
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |next_slot, block| {
             let (slots, signatures) = (next_slot..=block.slot, self.list_foreign_signatures(&block));
             self.skipped_blocks.record_scan(&driver.alarms, slots, &signatures, driver.ledger.get_ledger_slot());

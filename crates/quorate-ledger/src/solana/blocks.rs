@@ -1,9 +1,9 @@
 //! Fetches each block once, as soon as it is confirmed, and passes it on when it is final.
 //!
 //! No error of a node proves that a slot was skipped. A block is accepted only as the child of the one before, which
-//! shows that nothing is missing. No hash covers a block's list of transactions, so a source reads only nodes of one role.
+//! shows that nothing is missing. No hash covers a block's list of transactions, so a source reads either the own
+//! nodes or one shared fallback.
 
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -18,12 +18,12 @@ use super::MAX_BLOCKHASH_AGE;
 use super::address_index::IndexReader;
 use super::block_json::{BlockJson, ParsedBlock, create_block_call};
 use super::geyser::{LandingStream, StreamedSlot};
-use super::pool::{NodePool, NodeRole, ROUND_COUNT};
+use super::pool::{NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, RateLimiter, compute_backoff};
 use super::rpc::{BULK_TIMEOUT, CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
 use super::tasks::spawn_cancellable;
-use super::tip::{Bank, Position, Tip, TipPoller};
+use super::tip::{Bank, Position, TipPoller};
 use crate::{Balance, Block, FeePayerFilter, KeyLister, LedgerError};
 
 /// With 200 ms slots, the reader keeps up while a call takes less than 6 s on average.
@@ -47,8 +47,6 @@ const MAX_TRAIL_DURATION: Duration = Duration::from_secs(5);
 /// A node that denies a block which its own bank has shown is asked again at this interval, for at most the second value.
 const LATE_BLOCK_RETRY_DELAY: Duration = Duration::from_millis(150);
 const MAX_BLOCK_DELAY: Duration = Duration::from_secs(2);
-/// An own node that does not call a block final yet is asked again after this long.
-const FINALITY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The bytes that were in flight when the cluster stopped have expired after this many blocks, so those are always read.
 const MIN_READ_COUNT: Slot = MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS;
 /// The address index is tried while a recovery has more blocks left than this. After a failure it is tried again this
@@ -87,9 +85,9 @@ enum Purpose {
 
 #[derive(Clone)]
 pub(super) struct BlockSource {
-    /// The indexes of the nodes to read, which all have one role.
-    pub nodes: Range<usize>,
     pub pool: Arc<NodePool>,
+    /// `pool` has a node that a quorum may share. Its blocks go only to their reader.
+    pub is_shared: bool,
     pub tips: Arc<TipPoller>,
     pub sender: Arc<TransactionSender>,
     /// Gets each block before it is final.
@@ -99,7 +97,7 @@ pub(super) struct BlockSource {
     /// Unset: every block is read.
     pub key_lister: Arc<OnceLock<KeyLister>>,
     pub earlier_balances: Arc<OnceLock<Vec<Balance>>>,
-    /// When one of `nodes` last supplied a block.
+    /// When a node last supplied a block.
     pub supplied_at: Arc<Mutex<Option<Instant>>>,
     /// Limits the fetches further than the nodes' limits do.
     pub limiter: Option<Arc<RateLimiter>>,
@@ -128,7 +126,7 @@ impl BlockReader {
             return Err((&mut self.task).await.expect_err("the task ends by an error while this reader exists"));
         };
         let (BlockSource { pool, tips, fee_payer_filter, .. }, height) = (&*self.source, block.position.height);
-        // Expiries are in the heights of the confirmed chain, which a fallback may have supplied at the start.
+        // Expiries are in the heights of the confirmed chain, which another node may have supplied.
         let is_misnumbered = |bank: Arc<Bank>| {
             let known_hash = bank.find_blockhash(height);
             let is_comparable = bank.blockhashes.contains(&block.blockhash) || (is_final && known_hash.is_some());
@@ -139,8 +137,7 @@ impl BlockReader {
                 "the block of height {height} has another height in the confirmed chain; correct the node and restart the executor"
             )));
         }
-        let is_own = pool.get_role(node_index) == NodeRole::Own;
-        if !is_own {
+        if self.source.is_shared {
             tips.wait_for_finalized(|position| position.height >= height).await;
         }
         if !is_final {
@@ -150,9 +147,6 @@ impl BlockReader {
                 != [Some(block.blockhash), Some(finalized_hash)]
             {
                 return Err(create_error(format!("the confirmed block of height {height} is not known to be final")));
-            }
-            if is_own {
-                self.source.wait_for_own_finality(&block).await?;
             }
         }
         if streamed_keys.zip(self.source.stream.as_ref()).is_some_and(|(keys, stream)| !stream.has_all_keys(&keys)) {
@@ -171,45 +165,6 @@ impl BlockReader {
 }
 
 impl BlockSource {
-    /// Waits until an own node calls `block` final. A block that only a shared node calls final could be abandoned after a
-    /// quorum has followed it, and its replacement could hold a refused intent.
-    async fn wait_for_own_finality(&self, block: &ParsedBlock) -> Result<(), LedgerError> {
-        let Position { solana_slot, height } = block.position;
-        let is_final_ancestor = |tip: &Tip| {
-            let ((finalized, hash), bank) = tip.own_finalized.zip(tip.confirmed.as_ref())?;
-            let hashes = [height, finalized.height].map(|height| bank.find_blockhash(height));
-            (finalized.height >= height && hashes == [Some(block.blockhash), Some(hash)]).then_some(())
-        };
-        // The polls may go to a shared node, and an own node may report a finalized block that no longer advances.
-        let poll_header = async {
-            let calls = [create_block_call(solana_slot, "none", true)];
-            loop {
-                for node_index in self.list_nodes() {
-                    let parse_replies = |[reply]: [Reply; 1], _| parse_reply(&reply, solana_slot, Purpose::Search);
-                    let options = (Priority::Bulk, ClusterCheck::Blockhash);
-                    let reply = self.pool.call_node(node_index, &calls, options, parse_replies).await;
-                    if matches!(reply, Ok(BlockReply::Found(header)) if header.blockhash == block.blockhash) {
-                        return;
-                    }
-                }
-                tokio::time::sleep(FINALITY_RETRY_DELAY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = self.tips.wait_for_tip(is_final_ancestor) => Ok(()),
-            () = poll_header => Ok(()),
-            () = tokio::time::sleep(MAX_TRAIL_DURATION) => {
-                Err(create_error(format!("no own node calls the block of height {height} final, as a fallback does")))
-            }
-        }
-    }
-
-    /// Returns the indexes of the usable nodes, the best first.
-    fn list_nodes(&self) -> impl Iterator<Item = usize> {
-        self.pool.list_nodes().into_iter().filter(|index| self.nodes.contains(index))
-    }
-
     /// Sends the confirmed blocks from `first_height` on to `output`, until that is closed.
     async fn fetch_chain(
         self: Arc<Self>,
@@ -239,11 +194,9 @@ impl BlockSource {
             for fetched in self.fetch_ancestors(fetched, parent).await?.into_iter().rev() {
                 self.check_parent(&fetched, parent, parent_hash)?;
                 (parent, parent_hash) = (fetched.block.position, fetched.block.blockhash);
-                let entries = fetched.block.transactions.iter().filter(|entry| entry.intent_key.is_some());
-                let (time_ms, records) = (fetched.block.time_ms, fetched.block.records.clone());
-                let block = Block { time_ms, records, ..Block::new(parent.height, entries.copied().collect()) };
-                self.sender.record_confirmed_block(&block);
-                let _ = self.confirmed_blocks.send(block);
+                if !self.is_shared {
+                    self.publish_confirmed_block(&fetched.block);
+                }
                 if output.send(fetched).await.is_err() {
                     return Ok(());
                 }
@@ -268,6 +221,14 @@ impl BlockSource {
         Ok(())
     }
 
+    fn publish_confirmed_block(&self, parsed: &ParsedBlock) {
+        let entries = parsed.transactions.iter().filter(|entry| entry.intent_key.is_some());
+        let (time_ms, records) = (parsed.time_ms, parsed.records.clone());
+        let block = Block { time_ms, records, ..Block::new(parsed.position.height, entries.copied().collect()) };
+        self.sender.record_confirmed_block(&block);
+        let _ = self.confirmed_blocks.send(block);
+    }
+
     /// Returns the blocks that stand for all from the one after `parent` through a recent one, or none if the index is not
     /// needed or fails its checks.
     async fn fetch_named_blocks(&self, parent: Position) -> Vec<FetchedBlock> {
@@ -280,7 +241,7 @@ impl BlockSource {
         let fee_payers = Vec::from_iter(addresses.iter().filter(is_watched).copied());
         let (addresses, fee_payers) = (&addresses, &fee_payers);
         let earlier_balances = self.earlier_balances.get().map_or(&[][..], Vec::as_slice);
-        for node_index in self.list_nodes() {
+        for node_index in self.pool.list_nodes() {
             let reader = IndexReader { pool: &self.pool, node_index, addresses, fee_payers, earlier_balances };
             match reader.read_named_blocks(parent).await {
                 Ok(blocks) => {
@@ -393,7 +354,7 @@ impl BlockSource {
     async fn fetch_block(&self, slot: Slot, purpose: Purpose) -> Result<Option<FetchedBlock>, LedgerError> {
         let bank = self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
         let stream = self.stream.as_ref().filter(|_| purpose == Purpose::NextSlot);
-        if let Some((stream, node_index)) = stream.zip(self.list_nodes().next()) {
+        if let Some((stream, node_index)) = stream.zip(self.pool.list_nodes().into_iter().next()) {
             match stream.read_slot(slot, &bank, node_index).await {
                 StreamedSlot::Block(block, keys) => {
                     return Ok(Some(FetchedBlock {
@@ -424,7 +385,7 @@ impl BlockSource {
         while round < ROUND_COUNT {
             self.pool.check_cluster()?;
             let (mut is_absent, mut is_late, mut trailing_nodes) = (false, false, Vec::new());
-            for node_index in self.list_nodes() {
+            for node_index in self.pool.list_nodes() {
                 // A node that hangs must not delay every skipped slot.
                 if is_absent && purpose == Purpose::NextSlot && self.pool.is_demoted(node_index) {
                     break;

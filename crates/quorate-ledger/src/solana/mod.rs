@@ -11,7 +11,6 @@ mod earlier_intents;
 mod endpoint_status;
 mod endpoints;
 mod geyser;
-mod heights;
 mod http_defaults;
 mod leaders;
 mod market_price;
@@ -29,6 +28,7 @@ mod state;
 mod tables;
 mod tasks;
 mod tip;
+mod tip_readings;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -50,17 +50,17 @@ pub use self::endpoints::EndpointSettings;
 use self::geyser::{AccountStream, GeyserServer, LandingStream};
 use self::leaders::LeaderSender;
 use self::market_price::MarketPrice;
-use self::pool::{NodePool, NodeRole};
+use self::pool::NodePool;
 use self::redaction::describe_url;
-use self::rpc::{Node, create_error};
+use self::rpc::{MAX_SHARED_RESPONSE_BYTES, Node, create_error};
 use self::sender::TransactionSender;
 pub use self::services::{
-    Balance, FeePayerFilter, HeightAnchor, KeyLister, OwnPrice, PeerAnchor, Route, Simulation, SimulationHandler,
+    Balance, FeePayerFilter, HeightAnchor, KeyLister, OwnPrice, Route, Simulation, SimulationHandler,
 };
 use self::state::StateReader;
 pub use self::tables::{TableCache, TableEntries};
-pub use self::tip::TipReading;
 use self::tip::{PollIntervals, TipPoller};
+pub use self::tip_readings::TipReading;
 use crate::{
     Block, ChainFeed, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, Receipt, SendReport, Submission,
     SubmissionLink, Subscription,
@@ -79,9 +79,9 @@ const MAX_SIMULATION_COUNT: usize = 4;
 const CONFIRMED_QUEUE_LENGTH: usize = 64;
 
 pub struct SolanaSettings {
-    /// The executor's own nodes, in the order of preference. Only their blocks prove that a landing is absent.
+    /// The executor's own nodes, in the order of preference.
     pub rpc_urls: Vec<String>,
-    /// Further nodes, which other executors may use too.
+    /// Nodes that a quorum may share. They supply only [`SolanaConnection::subscribe_fallback_blocks`].
     pub shared_rpc_urls: Vec<String>,
     /// A Yellowstone gRPC server, which counts as an own node.
     pub geyser_url: Option<String>,
@@ -144,7 +144,10 @@ pub struct SolanaConnection {
     name: String,
     identity: LedgerIdentity,
     settings: SolanaSettings,
+    /// The own nodes.
     pool: Arc<NodePool>,
+    /// One pool for each shared fallback.
+    fallbacks: Vec<Arc<NodePool>>,
     tips: Arc<TipPoller>,
     blocks: BlockSource,
     accounts: AccountStream,
@@ -177,10 +180,14 @@ impl SolanaConnection {
             let (url, headers) = (Url::parse(text).map_err(io::Error::other)?, settings.rpc_headers.get(text));
             Node::new(url, headers.unwrap_or(&BTreeMap::new()), settings.genesis_hash, settings.max_requests_per_s)
         };
-        let nodes: Vec<_> =
-            settings.rpc_urls.iter().chain(&settings.shared_rpc_urls).map(create_node).collect::<io::Result<_>>()?;
+        let nodes: Vec<_> = settings.rpc_urls.iter().map(create_node).collect::<io::Result<_>>()?;
+        let start_fallback = |text| {
+            let node = create_node(text)?.with_max_response_bytes(MAX_SHARED_RESPONSE_BYTES);
+            Ok(NodePool::start(vec![node], settings.slot_duration))
+        };
+        let fallbacks = settings.shared_rpc_urls.iter().map(start_fallback).collect::<io::Result<_>>()?;
         let name = format!("the Solana ledger (rpc_url={})", describe_url(nodes[0].get_url()));
-        let pool = NodePool::start(nodes, settings.rpc_urls.len(), settings.slot_duration);
+        let pool = NodePool::start(nodes, settings.slot_duration);
         let tips = TipPoller::start(Arc::clone(&pool), &settings.watched_accounts, settings.compute_poll_intervals());
         let tables = TableCache::start(Arc::clone(&pool), Arc::clone(&tips), settings.compute_table_rate());
 
@@ -216,8 +223,8 @@ impl SolanaConnection {
         };
         let blocks = BlockSource {
             stream: server.map(start_landings),
-            nodes: pool.list_indexes(NodeRole::Own),
             pool: Arc::clone(&pool),
+            is_shared: false,
             tips: Arc::clone(&tips),
             sender: Arc::clone(&sender),
             confirmed_blocks: broadcast::Sender::new(CONFIRMED_QUEUE_LENGTH),
@@ -236,6 +243,7 @@ impl SolanaConnection {
             market_price,
             settings,
             pool,
+            fallbacks,
             tips,
             blocks,
             accounts,

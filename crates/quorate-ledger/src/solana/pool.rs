@@ -1,7 +1,8 @@
-//! The executor's own node and its fallbacks: which one gets a call, and what happens after a failure.
+//! Nodes that may replace each other: which one gets a call, and what happens after a failure.
+//!
+//! The executor's own nodes form one pool. Each shared fallback has a pool of its own, so it never gets their calls.
 
 use std::cmp::Reverse;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -20,8 +21,8 @@ use super::redaction::describe_url;
 use super::rpc::{
     Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, parse_accounts,
 };
-use super::tip::{Bank, Position, create_latest_block_call, parse_latest_block};
-use crate::{HeightAnchor, LedgerError};
+use super::tip::{Position, create_latest_block_call, parse_latest_block};
+use crate::LedgerError;
 
 pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,29 +38,14 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 const MAX_LAG_SLOTS: Slot = 8;
 /// A node whose confirmed block is further behind another node's would cost its executor's votes.
 const MAX_CONFIRMED_LAG_BLOCKS: Slot = 2;
-/// Tower finalizes a block 32 to 41 blocks after confirming it. A node whose finalized block is older than this is stuck.
-const MAX_FINALITY_DELAY_BLOCKS: Slot = 64;
-/// A shared node's finalized blocks are ignored for this long after an own node last contradicted them.
-const CONTRADICTION_DURATION: Duration = Duration::from_secs(30);
 /// A node is failing after this many consecutive failures, and this long without a success.
 const FAILING_THRESHOLD: (u32, Duration) = (3, Duration::from_secs(1));
-/// `getHealth` succeeds only within this many slots of the cluster.
-const MAX_HEALTHY_LAG_SLOTS: Slot = 128;
 /// A call fails for good after it has failed on every node this many times.
 pub(super) const ROUND_COUNT: u32 = 6;
 /// The failure ratio is an exponential average over about this many requests...
 const AVERAGED_REQUEST_COUNT: f64 = 100.0;
 /// ...which is a problem from the first value on, and is capped at the second so that it ends soon after an outage.
 const FAILURE_RATIO_RANGE: (f64, f64) = (0.02, 0.1);
-
-/// Whose node it is.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum NodeRole {
-    /// It counts as this executor's in a quorum, so its blocks may prove that a landing is absent.
-    Own,
-    /// A quorum may share it, so its blocks prove only the landings that they hold.
-    Shared,
-}
 
 /// The newest Solana slots whose blocks one node is known to serve.
 #[derive(Clone, Copy, Default)]
@@ -90,25 +76,6 @@ impl Probe {
         other.received_at.saturating_duration_since(self.sent_at).div_duration_f64(slot_duration) as Slot
     }
 
-    /// Returns whether this node gives a block of `bank` another height, or `None` if `bank` has neither of its blocks.
-    fn has_wrong_heights(&self, bank: &Bank) -> Option<bool> {
-        let blocks = self.confirmed.into_iter().chain(self.finalized);
-        blocks
-            .filter_map(|(position, hash)| {
-                Some(position.height.checked_add(bank.find_age(hash)?) != Some(bank.position.height))
-            })
-            .max()
-    }
-
-    /// Returns whether `other` calls blocks final that this node has only confirmed, or `None` if this node trails and
-    /// cannot tell.
-    fn contradicts_finality(&self, other: &Self, slot_duration: Duration) -> Option<bool> {
-        let (confirmed, finalized, claimed) = (self.confirmed?.0, self.finalized?.0, other.finalized?.0);
-        let is_stuck = confirmed.height.saturating_sub(finalized.height) > MAX_FINALITY_DELAY_BLOCKS;
-        let max_height = finalized.height + MAX_LAG_SLOTS + self.count_passed_slots(other, slot_duration);
-        (!self.is_behind(other, slot_duration)).then_some(!is_stuck && claimed.height > max_height)
-    }
-
     /// Returns whether this node trails `other` by more than the slots that passed between the two replies.
     fn is_behind(&self, other: &Self, slot_duration: Duration) -> bool {
         let passed_count = self.count_passed_slots(other, slot_duration);
@@ -132,10 +99,6 @@ struct NodeStatus {
     demoted_until: Option<Instant>,
     /// The end of the last demotion for being behind another node.
     trailing_until: Option<Instant>,
-    /// The node is shared, and the confirmed chain has other heights. Its slots may be as wrong.
-    has_wrong_heights: bool,
-    /// Until this time, the node's finalized blocks are ignored.
-    contradicted_until: Option<Instant>,
     succeeded_at: Option<Instant>,
     /// The failed calls since then.
     failure_count: u32,
@@ -185,7 +148,7 @@ impl NodeStatus {
 pub(super) struct PoolStatus {
     /// The lowest Solana slot that a round of probes has shown for the nodes that had caught up. A cold start relies on it.
     pub start_slot: Option<Slot>,
-    /// The newest processed slot, from an own node if one answers, and when it was read.
+    /// The newest processed slot, and when it was read.
     pub processed_slot: Option<(Slot, Instant)>,
     /// How far the best node trails the cluster, or zero if that is within the usual variation.
     pub lag_slots: Slot,
@@ -204,33 +167,27 @@ impl PoolStatus {
 
 pub(super) struct NodePool {
     nodes: Vec<Node>,
-    /// The first of `nodes` have [`NodeRole::Own`].
-    own_count: usize,
     slot_duration: Duration,
     status: Mutex<PoolStatus>,
     slots: watch::Sender<Vec<NodeSlots>>,
     is_recovering: AtomicBool,
     is_voting: AtomicBool,
     table_precedence_until: Mutex<Instant>,
-    /// The newest confirmed bank, whose heights are verified.
-    bank: Mutex<Option<Arc<Bank>>>,
 }
 
 impl NodePool {
     /// Starts probing on the current runtime. Earlier `nodes` are preferred.
-    pub fn start(nodes: Vec<Node>, own_count: usize, slot_duration: Duration) -> Arc<Self> {
+    pub fn start(nodes: Vec<Node>, slot_duration: Duration) -> Arc<Self> {
         let status = PoolStatus { nodes: vec![NodeStatus::default(); nodes.len()], ..PoolStatus::default() };
         let slots = watch::Sender::new(vec![NodeSlots::default(); nodes.len()]);
         let pool = Arc::new(Self {
             nodes,
-            own_count,
             slot_duration,
             status: Mutex::new(status),
             slots,
             is_recovering: AtomicBool::new(false),
             is_voting: AtomicBool::new(false),
             table_precedence_until: Mutex::new(Instant::now()),
-            bank: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&pool).probe_continuously());
         pool
@@ -293,36 +250,9 @@ impl NodePool {
         self.is_voting.store(is_voting, Ordering::Relaxed);
     }
 
-    pub fn get_role(&self, index: usize) -> NodeRole {
-        if index < self.own_count { NodeRole::Own } else { NodeRole::Shared }
-    }
-
-    /// Returns the indexes of the nodes that have `role`.
-    pub fn list_indexes(&self, role: NodeRole) -> Range<usize> {
-        if role == NodeRole::Own { 0..self.own_count } else { self.own_count..self.nodes.len() }
-    }
-
-    /// Returns the blocks of the last probes of the nodes that have `role`, each with its node's index among those.
-    pub fn list_anchors(&self, role: NodeRole) -> Vec<(usize, HeightAnchor)> {
-        let status = self.status.lock();
-        let probes = status.nodes[self.list_indexes(role)].iter().map(|node| node.probe).enumerate();
-        let probes = probes.filter_map(|(index, probe)| Some((index, probe?)));
-        let list_blocks = |(index, probe): (usize, Probe)| {
-            let blocks = probe.confirmed.into_iter().chain(probe.finalized);
-            blocks.map(move |(position, blockhash)| (index, HeightAnchor { height: position.height, blockhash }))
-        };
-        probes.flat_map(list_blocks).collect()
-    }
-
-    /// Returns the finalized block of each node's last probe, which has checked the genesis hash, and the node's index.
-    pub fn list_finalized_blocks(&self) -> Vec<((Position, Hash), usize)> {
-        let status = self.status.lock();
-        status.nodes.iter().enumerate().filter_map(|(index, node)| Some((node.probe?.finalized?, index))).collect()
-    }
-
-    /// Returns whether the shared node `index` has recently called blocks final that the own nodes had only confirmed.
-    pub fn is_finality_contradicted(&self, index: usize) -> bool {
-        self.status.lock().nodes[index].contradicted_until.is_some_and(|until| until > Instant::now())
+    /// Returns the finalized block of each node's last probe, which has checked the genesis hash.
+    pub fn list_finalized_blocks(&self) -> Vec<(Position, Hash)> {
+        self.status.lock().nodes.iter().filter_map(|node| node.probe?.finalized).collect()
     }
 
     pub fn get_node_slots(&self, index: usize) -> NodeSlots {
@@ -334,12 +264,6 @@ impl NodePool {
         self.slots.send_modify(|slots| update(&mut slots[index]));
     }
 
-    /// Records the verified `bank`, which the node `index` has supplied.
-    pub fn record_bank(&self, index: usize, bank: &Arc<Bank>) {
-        self.update_node_slots(index, |slots| slots.confirmed = bank.position.solana_slot);
-        *self.bank.lock() = Some(Arc::clone(bank));
-    }
-
     /// Waits until one of the nodes `indexes` has confirmed `slot` or a later one.
     pub async fn wait_for_slot(&self, indexes: &[usize], slot: Slot) {
         let has_slot = |slots: &Vec<NodeSlots>| indexes.iter().any(|&index| slots[index].confirmed >= slot);
@@ -348,6 +272,11 @@ impl NodePool {
 
     pub fn is_demoted(&self, index: usize) -> bool {
         self.status.lock().nodes[index].demoted_until.is_some_and(|until| until > Instant::now())
+    }
+
+    /// Returns whether the calls to the node `index` keep failing.
+    pub fn is_failing(&self, index: usize) -> bool {
+        self.status.lock().nodes[index].is_failing(Instant::now())
     }
 
     pub fn demote_node(&self, index: usize) {
@@ -500,33 +429,20 @@ impl NodePool {
 
     fn record_probes(&self, probes: &[Option<Probe>], probed_at: Instant) {
         let get_slot = |probe: &Probe| probe.processed.solana_slot;
-        let own_probes = &probes[..self.own_count];
         // A probe may have waited for the rate limit.
-        let find_newest_slot =
-            |probes: &[Option<Probe>]| probes.iter().flatten().map(|probe| (get_slot(probe), probe.sent_at)).max();
-        let Some(newest_slot) = find_newest_slot(own_probes).or(find_newest_slot(probes)) else { return };
-        let (bank, status) = (self.bank.lock().clone(), &mut *self.status.lock());
-        for (node, probe) in status.nodes.iter_mut().zip(probes).skip(self.own_count) {
-            let verdict = probe.zip(bank.as_deref()).and_then(|(probe, bank)| probe.has_wrong_heights(bank));
-            node.has_wrong_heights = verdict.unwrap_or(node.has_wrong_heights);
-        }
-        let credible_probes = status.nodes.iter().zip(probes).filter(|(node, _)| !node.has_wrong_heights);
-        let credible_probes = credible_probes.filter_map(|(_, probe)| *probe).collect_vec();
-        for (index, (node, probe)) in status.nodes.iter_mut().zip(probes).enumerate() {
+        let Some(newest_slot) = probes.iter().flatten().map(|probe| (get_slot(probe), probe.sent_at)).max() else {
+            return;
+        };
+        let status = &mut *self.status.lock();
+        for (node, probe) in status.nodes.iter_mut().zip(probes) {
             let Some(mut probe) = *probe else { continue };
-            let verdicts =
-                own_probes.iter().filter_map(|own| own.as_ref()?.contradicts_finality(&probe, self.slot_duration));
-            if let Some(is_contradicted) = verdicts.min().filter(|_| self.get_role(index) == NodeRole::Shared) {
-                node.contradicted_until = is_contradicted.then(|| probed_at + CONTRADICTION_DURATION);
-            }
             // A leader can send a shred of a distant slot, which then stays the maximum.
             if node.probe.is_some_and(|previous| probe.shred_slot > previous.shred_slot) {
                 probe.lag_slots = probe.lag_slots.max(probe.shred_slot.saturating_sub(probe.processed.solana_slot));
             }
             node.lag_slots = node.probe.replace(probe).map_or(0, |previous| previous.lag_slots.min(probe.lag_slots));
             node.mismatch = None;
-            if node.has_wrong_heights || credible_probes.iter().any(|other| probe.is_behind(other, self.slot_duration))
-            {
+            if probes.iter().flatten().any(|other| probe.is_behind(other, self.slot_duration)) {
                 node.demoted_until = Some(probed_at + DEMOTION_DURATION);
                 node.trailing_until = node.demoted_until;
             }
@@ -535,13 +451,7 @@ impl NodePool {
         let lag_slots = probed_nodes.map(|(node, _)| node.lag_slots).min();
         status.lag_slots = lag_slots.filter(|&lag_slots| lag_slots > MAX_LAG_SLOTS).unwrap_or(0);
         status.processed_slot = Some(newest_slot);
-        // A slot that is too high would keep the executor from starting.
-        let list_healthy_slots = |probes: &[Option<Probe>]| {
-            probes.iter().flatten().filter(|probe| probe.is_healthy).map(get_slot).collect_vec()
-        };
-        let max_slot =
-            list_healthy_slots(own_probes).iter().max().map_or(Slot::MAX, |slot| slot + MAX_HEALTHY_LAG_SLOTS);
-        let start_slot = list_healthy_slots(probes).into_iter().filter(|&slot| slot <= max_slot).max();
+        let start_slot = probes.iter().flatten().filter(|probe| probe.is_healthy).map(get_slot).max();
         status.start_slot = status.start_slot.into_iter().chain(start_slot).min();
     }
 }

@@ -26,6 +26,8 @@ use super::resolver::CachingResolver;
 use crate::LedgerError;
 
 const MAX_QUOTED_BYTES: usize = 2048;
+/// The limit on a response of a shared node, which could otherwise exhaust the memory of every executor at once.
+pub(super) const MAX_SHARED_RESPONSE_BYTES: usize = 64 << 20;
 const LIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full block of a public cluster has several megabytes.
 pub(super) const BULK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -193,6 +195,7 @@ pub(super) struct Node {
     limiter: RateLimiter,
     /// The number of consecutive responses with the status 429.
     throttled_count: AtomicU32,
+    max_response_bytes: usize,
 }
 
 impl Node {
@@ -214,7 +217,12 @@ impl Node {
             genesis_hash,
             limiter: RateLimiter::new(max_requests_per_s),
             throttled_count: AtomicU32::new(0),
+            max_response_bytes: usize::MAX,
         })
+    }
+
+    pub fn with_max_response_bytes(self, max_response_bytes: usize) -> Self {
+        Self { max_response_bytes, ..self }
     }
 
     pub fn get_url(&self) -> &Url {
@@ -279,13 +287,19 @@ impl Node {
     }
 
     async fn post_request(&self, client: &reqwest::Client, body: &[Value]) -> Result<Vec<Reply>, CallError> {
-        let response = client.post(self.url.clone()).json(body).send().await?;
+        let mut response = client.post(self.url.clone()).json(body).send().await?;
         if response.status() == StatusCode::TOO_MANY_REQUESTS {
             self.limiter.pause(compute_backoff(self.throttled_count.fetch_add(1, Ordering::Relaxed)));
             return Err(CallError::Throttled);
         }
         self.throttled_count.store(0, Ordering::Relaxed);
-        let (status, body) = (response.status(), response.bytes().await?);
+        let (status, mut body, max_bytes) = (response.status(), Vec::new(), self.max_response_bytes);
+        while let Some(chunk) = response.chunk().await? {
+            if body.len() + chunk.len() > max_bytes {
+                return Err(CallError::Failed(format!("the response exceeds max_response_bytes={max_bytes}")));
+            }
+            body.extend_from_slice(&chunk);
+        }
         // A provider's front end says why in a page, or in one error for the whole batch.
         serde_json::from_slice(&body).ok().filter(|_| status.is_success()).ok_or_else(|| {
             let start = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);

@@ -1,7 +1,6 @@
 //! What only Solana offers or needs, beside the traits that every ledger has.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use quorate_transaction::{Address, Hash, WatchRule};
@@ -10,8 +9,7 @@ use tokio::sync::broadcast::error::RecvError;
 
 use super::blocks::BlockSource;
 use super::earlier_intents::check_fee_payer;
-use super::heights::PeerAnchors;
-use super::pool::{MAX_ACCOUNTS_PER_CALL, NodeRole};
+use super::pool::MAX_ACCOUNTS_PER_CALL;
 use super::rate_limiter::RateLimiter;
 use super::rpc::create_error;
 use super::simulation::simulate_transaction;
@@ -48,14 +46,6 @@ pub enum Route {
 pub struct HeightAnchor {
     pub height: Slot,
     pub blockhash: Hash,
-}
-
-/// A peer's [`SolanaConnection::get_height_anchor`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PeerAnchor {
-    pub anchor: HeightAnchor,
-    /// The indexes of the shared fallbacks that are known not to be own nodes of that peer.
-    pub independent_fallbacks: Vec<usize>,
 }
 
 /// The lamports that an account had in one confirmed Solana slot.
@@ -130,12 +120,13 @@ impl SolanaConnection {
         let frequent_error = pool.last_error.clone().filter(|_| pool.has_frequent_errors());
         let health_error = pool.health_error.filter(|_| pool.start_slot.is_none());
         let problem = self.tips.get_last_poll().error.or(health_error).or(frequent_error);
-        problem.or_else(|| self.sender.find_problem()).or_else(|| {
+        let problem = problem.or_else(|| self.sender.find_problem()).or_else(|| {
             let bank = self.tips.get_tip().confirmed;
             self.accounts
                 .find_problem(bank.as_deref())
                 .or_else(|| self.blocks.stream.as_ref()?.find_problem(bank.as_deref()))
-        })
+        });
+        problem.or_else(|| self.fallbacks.iter().find(|pool| pool.is_failing(0))?.get_status().last_error)
     }
 }
 
@@ -183,24 +174,14 @@ impl SolanaConnection {
     /// Returns the result of the last poll for the confirmed block, or `None` while the polls fail.
     pub fn get_tip_reading(&self) -> Option<TipReading> {
         self.tips
-            .tip_reading
-            .lock()
+            .readings
+            .get_newest()
             .filter(|reading| reading.sent_at.elapsed() < MAX_READING_AGE && self.tips.get_last_poll().error.is_none())
     }
 
-    /// Returns a block that is old enough for a peer's node to have it, once the connection has verified its heights.
+    /// Returns a block that is old enough for a peer's node to have it. Release 0.5.0 asks for it.
     pub fn get_height_anchor(&self) -> Option<HeightAnchor> {
         self.tips.get_tip().confirmed.map(|bank| bank.get_anchor())
-    }
-
-    /// Returns whether only a shared fallback supplies the chain, and nothing has verified its heights.
-    pub fn needs_peer_anchors(&self) -> bool {
-        self.tips.is_unverified.load(Ordering::Relaxed)
-    }
-
-    /// Replaces the peers' anchors, of which `quorum_size` must agree. One may be a shared fallback's instead.
-    pub fn set_peer_anchors(&self, anchors: Vec<PeerAnchor>, quorum_size: usize) {
-        *self.tips.peer_anchors.lock() = PeerAnchors { anchors, quorum_size };
     }
 }
 
@@ -221,7 +202,7 @@ impl SolanaConnection {
     /// Tells whether the executor is not ready, or has not followed the blocks from before that. Reading those is then all
     /// that is urgent.
     pub fn set_recovering(&self, is_recovering: bool) {
-        self.pool.set_recovering(is_recovering);
+        self.fallbacks.iter().chain([&self.pool]).for_each(|pool| pool.set_recovering(is_recovering));
     }
 
     /// Tells whether the executor votes, so that it needs the accounts of every block even during a recovery.
@@ -259,17 +240,12 @@ impl SolanaConnection {
         self.settings.shared_rpc_urls.len()
     }
 
-    /// Like [`crate::ChainFeed::subscribe_blocks`], from the shared fallback of `fallback_index`, or from any. These blocks prove the
-    /// landings that they hold, but not that another is absent.
-    pub fn subscribe_fallback_blocks(
-        &self,
-        fallback_index: Option<usize>,
-        from_slot: Slot,
-    ) -> Result<Subscription<Block>, LedgerError> {
-        let shared = self.pool.list_indexes(NodeRole::Shared);
-        let nodes = fallback_index.map_or(shared.clone(), |index| shared.start + index..shared.start + index + 1);
-        let source = BlockSource { nodes, stream: None, ..self.blocks.clone() };
-        Ok(self.follow_source(source, from_slot.max(self.settings.first_block_height).max(1)))
+    /// Like [`crate::ChainFeed::subscribe_blocks`], from the shared fallback of `fallback_index`. These blocks prove neither
+    /// a landing nor a record. Together with two other nodes' blocks they prove that one is absent.
+    pub fn subscribe_fallback_blocks(&self, fallback_index: usize, from_slot: Slot) -> Subscription<Block> {
+        let pool = Arc::clone(&self.fallbacks[fallback_index]);
+        let source = BlockSource { pool, is_shared: true, stream: None, ..self.blocks.clone() };
+        self.follow_source(source, from_slot.max(self.settings.first_block_height).max(1))
     }
 
     /// Yields the blocks of [`crate::ChainFeed::subscribe_blocks`] once they are confirmed, which proves nothing.

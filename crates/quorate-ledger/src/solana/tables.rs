@@ -1,4 +1,4 @@
-//! Reads lookup tables on their first use, and keeps them.
+//! Reads lookup tables from the own nodes on their first use, and keeps them.
 //!
 //! A leader resolves tables in its root block, and silently drops a transaction with entries that are not there. So only
 //! finalized entries count. They never change, and a closed table's address cannot be used again.
@@ -229,7 +229,8 @@ impl TableCache {
                 true => table.entries,
                 false => &table.entries[..table.previous_length],
             });
-            let known = tables.remove(address).map(|table| table.entries).filter(|known| known.len() >= entries.len());
+            // A node that trails shows fewer entries. Other entries replace the known ones, so a wrong reply does not last.
+            let known = tables.remove(address).map(|table| table.entries).filter(|known| known.starts_with(entries));
             let entries = known.unwrap_or_else(|| entries.into());
             tables.insert(
                 *address,

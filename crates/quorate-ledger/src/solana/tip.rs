@@ -1,10 +1,9 @@
-//! Polls for the newest confirmed and finalized blocks. Everything else in the connection waits for these polls.
+//! Polls the own nodes for the newest confirmed and finalized blocks. Everything else in the connection waits for these polls.
 //!
 //! A poll reads the watched accounts, the clock, the rent and the recent blockhashes from one bank. The index of the last known blockhash
 //! among those gives the bank's height, and shows that it continues the same chain.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -18,13 +17,13 @@ use serde_json::json;
 use tokio::sync::{Notify, watch};
 
 use super::MAX_BLOCKHASH_AGE;
-use super::heights::{PeerAnchors, find_verified_height};
-use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole, ROUND_COUNT};
+use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{
     Base58, Call, CallError, ClusterCheck, Contextual, MIN_CONTEXT_SLOT_CODE, Reply, create_accounts_call,
     create_error, parse_accounts,
 };
+use super::tip_readings::{TipReading, TipReadings};
 use crate::{HeightAnchor, LedgerError};
 
 /// Entry `i` of this account is the blockhash of the bank's height minus `i`.
@@ -106,8 +105,6 @@ pub(super) struct Tip {
     pub confirmed: Option<Arc<Bank>>,
     /// It is on the chain of `confirmed`, and never goes back.
     pub finalized: Option<(Position, Hash)>,
-    /// Like `finalized`, from the own nodes only.
-    pub own_finalized: Option<(Position, Hash)>,
 }
 
 #[derive(Deserialize)]
@@ -132,27 +129,15 @@ struct AccountsReply {
     node_index: usize,
 }
 
-/// What one successful poll has shown.
-#[derive(Clone, Copy, Debug)]
-pub struct TipReading {
-    pub sent_at: Instant,
-    /// The node had confirmed no later block at `sent_at`.
-    pub height: Slot,
-    pub solana_slot: Slot,
-}
-
 pub(super) struct TipPoller {
     pool: Arc<NodePool>,
     tip: watch::Sender<Tip>,
     last_poll: Mutex<LastPoll>,
-    pub tip_reading: Mutex<Option<TipReading>>,
+    pub readings: Arc<TipReadings>,
     /// Moves the next poll forward.
     pub poll_request: Notify,
     /// The finalized block of the last read of lookup tables, and the index of its node.
     table_block: Mutex<Option<((Position, Hash), usize)>>,
-    pub peer_anchors: Mutex<PeerAnchors>,
-    /// The last bank came from a shared node, and nothing has verified its height.
-    pub is_unverified: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -166,14 +151,12 @@ impl TipPoller {
     /// Starts polling on the current runtime.
     pub fn start(pool: Arc<NodePool>, watched_addresses: &[Address], intervals: PollIntervals) -> Arc<Self> {
         let poller = Arc::new(Self {
+            readings: TipReadings::start(Arc::clone(&pool)),
             pool,
             tip: watch::Sender::default(),
             last_poll: Mutex::default(),
-            tip_reading: Mutex::default(),
             poll_request: Notify::new(),
             table_block: Mutex::default(),
-            peer_anchors: Mutex::default(),
-            is_unverified: false.into(),
         });
         let addresses = [watched_addresses, &[CLOCK_SYSVAR, RENT_SYSVAR, RECENT_BLOCKHASHES_SYSVAR]].concat();
         tokio::spawn(Arc::clone(&poller).poll_confirmed(addresses, intervals));
@@ -230,16 +213,13 @@ impl TipPoller {
 
     /// Publishes the newest confirmed bank if it is later than `known`, which is `None` until a chain is known.
     async fn poll_bank(&self, addresses: &[Address], known: &mut Option<Arc<Bank>>) -> Result<(), LedgerError> {
-        let (mut earlier_block, mut has_shared_height) = (None, false);
+        let mut earlier_block = None;
         let previous = match known {
             Some(bank) => Arc::clone(bank),
             None => {
                 // Every later height is counted from this one, so a second reply must agree with it.
-                let (block, first_index) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
-                let ((position, blockhash), index) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
-                has_shared_height =
-                    [first_index, index].iter().any(|&index| self.pool.get_role(index) == NodeRole::Shared);
-                earlier_block = Some(block).filter(|_| !has_shared_height);
+                earlier_block = Some(self.read_latest_block("confirmed", ClusterCheck::Genesis).await?.0);
+                let ((position, blockhash), _) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
                 Arc::new(Bank::from_block(position, blockhash))
             }
         };
@@ -270,19 +250,16 @@ impl TipPoller {
             let is_confirmed = |bank: &Bank| {
                 earlier_block.is_none_or(|(position, hash)| bank.find_blockhash(position.height) == Some(hash))
             };
-            let bank = derive_bank(&previous, accounts)?.filter(is_confirmed);
-            let bank = bank.map(|bank| if has_shared_height { self.verify_height(bank) } else { Ok(bank) });
-            *known = bank.transpose()?.map(Arc::new);
+            *known = derive_bank(&previous, accounts)?.filter(is_confirmed).map(Arc::new);
             if let Some(bank) = known {
-                self.is_unverified.store(false, Ordering::Relaxed);
-                self.pool.record_bank(node_index, bank);
+                self.pool.update_node_slots(node_index, |slots| slots.confirmed = bank.position.solana_slot);
             }
             self.tip.send_modify(|tip| tip.confirmed = known.clone().or(tip.confirmed.take()));
         }
         self.last_poll.lock().reply = Some((Instant::now(), round_trip));
         if let Some(bank) = known {
             let Position { solana_slot, height } = bank.position;
-            *self.tip_reading.lock() = Some(TipReading { sent_at, height, solana_slot });
+            self.readings.record_poll(TipReading { sent_at, height, solana_slot }, node_index);
         }
         Ok(())
     }
@@ -296,17 +273,6 @@ impl TipPoller {
         let ((accounts, round_trip), node_index) =
             self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
         Ok(AccountsReply { accounts, round_trip, node_index })
-    }
-
-    /// Replaces the height that a shared node has given `bank`.
-    fn verify_height(&self, mut bank: Bank) -> Result<Bank, LedgerError> {
-        let previous = self.get_tip().confirmed;
-        let height = find_verified_height(&bank, previous.as_deref(), &self.pool, &self.peer_anchors.lock());
-        self.is_unverified.store(height.is_none(), Ordering::Relaxed);
-        bank.position.height = height.ok_or_else(|| {
-            create_error("only a shared fallback answers, and neither an own node nor enough peers verify its heights")
-        })?;
-        Ok(bank)
     }
 
     /// Reads the finalized block once after each confirmed one.
@@ -324,8 +290,8 @@ impl TipPoller {
             let publish_reply = |(block, node_index)| self.publish_finalized_reply(block, node_index, check);
             let is_published = reply.is_some_and(publish_reply);
             // The node that gets the polls may report a wrong block, or one that no longer advances.
-            for (block, node_index) in self.pool.list_finalized_blocks() {
-                self.publish_finalized(block, node_index, ClusterCheck::Genesis);
+            for block in self.pool.list_finalized_blocks() {
+                self.publish_finalized(block, ClusterCheck::Genesis);
             }
             let next_bank = tokio::time::timeout(MAX_INTERVAL, self.wait_for_bank(|next| next != position)).await;
             position = next_bank.map_or(position, |bank| bank.position);
@@ -348,7 +314,7 @@ impl TipPoller {
 
     /// Like [`Self::publish_finalized`] for a reply that has just arrived, which also shows what its node serves.
     fn publish_finalized_reply(&self, block: (Position, Hash), node_index: usize, check: ClusterCheck) -> bool {
-        let is_on_chain = self.publish_finalized(block, node_index, check);
+        let is_on_chain = self.publish_finalized(block, check);
         if is_on_chain {
             self.pool.update_node_slots(node_index, |slots| slots.finalized = block.0.solana_slot);
         }
@@ -361,15 +327,7 @@ impl TipPoller {
 
     /// Accepts a block only if the confirmed chain contains it. One that is older than the retained blockhashes needs a
     /// check of the genesis hash instead. Returns whether it has accepted the block.
-    fn publish_finalized(
-        &self,
-        (mut position, hash): (Position, Hash),
-        node_index: usize,
-        check: ClusterCheck,
-    ) -> bool {
-        if self.pool.is_finality_contradicted(node_index) {
-            return false;
-        }
+    fn publish_finalized(&self, (mut position, hash): (Position, Hash), check: ClusterCheck) -> bool {
         let is_on_chain = self.get_tip().confirmed.is_some_and(|bank| {
             position.height =
                 bank.find_age(hash).map_or(position.height, |age| bank.position.height.saturating_sub(age));
@@ -378,14 +336,9 @@ impl TipPoller {
                 && bank.find_blockhash(position.height).map_or(check == ClusterCheck::Genesis, |known| known == hash)
         });
         if is_on_chain {
-            let choose_later = |known: Option<(Position, Hash)>| {
-                known.filter(|(known, _)| known.height > position.height).or(Some((position, hash)))
-            };
             self.tip.send_modify(|tip| {
-                tip.finalized = choose_later(tip.finalized);
-                if self.pool.get_role(node_index) == NodeRole::Own {
-                    tip.own_finalized = choose_later(tip.own_finalized);
-                }
+                tip.finalized =
+                    tip.finalized.filter(|(known, _)| known.height > position.height).or(Some((position, hash)));
             });
         }
         is_on_chain

@@ -1,13 +1,15 @@
 //! What a fallback may decide, and what its faults may cost.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
-use quorate_ledger::{ChainFeed, HeightAnchor, LedgerError, PeerAnchor};
+use quorate_ledger::{ChainFeed, LedgerError};
+use quorate_transaction::{Address, TableSource};
 use quorate_types::{IntentKey, Slot};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
+use crate::inputs::{TABLE, store_table};
 
 #[test]
 fn shared_fallback_never_supplies_a_block_to_the_scanner() {
@@ -26,30 +28,141 @@ fn shared_fallback_never_supplies_a_block_to_the_scanner() {
     assert!(fixture.fallback_chain.lock().calls.iter().all(|call| call["method"] != "getBlock"));
 }
 
+/// Returns the first method of each request to the fallback that is no probe.
+fn list_fallback_requests(fixture: &Fixture) -> Vec<Value> {
+    fixture.fallback_chain.lock().first_methods.iter().filter(|&method| method != "getEpochInfo").cloned().collect()
+}
+
+/// Uses every function that calls a node, once the fallback's probes have been applied.
+fn use_connection(fixture: &Fixture) {
+    wait_for_probes(fixture);
+    fixture.connection.get_table_cache().find_entries(&TABLE, 1);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    fixture.connection.start_simulation(
+        vec![0],
+        Instant::now() + TIMEOUT,
+        Box::new(move |result| _ = sender.send(result)),
+    );
+    let _ = (fixture.connection.read_balances(&[WATCHED]), receiver.recv());
+    wait_for_probes(fixture);
+}
+
 #[test]
-fn shared_fallback_supplies_state_and_landings_while_the_own_node_fails() {
-    let fixture = Fixture::start_with_shared_fallback();
+fn shared_fallback_gets_only_probes_while_the_own_node_fails() {
+    let fixture = Fixture::start_with_two_chains(|_| {}, |_| {});
     wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
     fixture.chain.lock().failure_period = Some(1);
     let mut fallback = fixture.fallback_chain.lock();
-    fallback.transactions.insert(335, vec![create_entry(WATCHED, IntentKey([5; 16]), [3; 64])]);
     (fallback.confirmed_height, fallback.finalized_height) = (340, 338);
     drop(fallback);
-    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(340));
-    let block = fixture.connection.subscribe_fallback_blocks(None, 335).unwrap().messages.next().unwrap().unwrap();
-    assert_eq!((block.slot, block.transactions.len()), (335, 1));
+    use_connection(&fixture);
+    assert_eq!(list_fallback_requests(&fixture), [Value::Null; 0]);
+    wait_until(|| fixture.poll_link().unwrap().round_trip_us.is_none());
+    let link = fixture.poll_link().unwrap();
+    assert_eq!((link.newest_slot, link.final_slot), (Some(332), 300));
+}
+
+#[test]
+fn shared_fallback_that_is_ahead_takes_no_call_from_an_own_node_that_has_throttled() {
+    let fixture = Fixture::start_with_two_chains(
+        |_| {},
+        |shared| (shared.confirmed_height, shared.finalized_height) = (372, 372),
+    );
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    throttle_next_request(&fixture);
+    use_connection(&fixture);
+    assert_eq!(list_fallback_requests(&fixture), [Value::Null; 0]);
+    fixture.chain.lock().confirmed_height = 333;
+    wait_until(|| fixture.poll_link().is_ok_and(|link| (link.newest_slot, link.final_slot) == (Some(333), 300)));
+}
+
+#[test]
+fn block_of_a_shared_fallback_is_not_reported_as_confirmed() {
+    let fixture = Fixture::start_with_shared_fallback();
+    fixture.fallback_chain.lock().transactions.insert(290, vec![create_entry(WATCHED, IntentKey([5; 16]), [3; 64])]);
+    let mut confirmed = fixture.connection.subscribe_confirmed_blocks().messages;
+    let block = fixture.connection.subscribe_fallback_blocks(0, 290).messages.next().unwrap().unwrap();
+    assert_eq!((block.slot, block.transactions.len()), (290, 1));
+    let _blocks = fixture.connection.subscribe_blocks(280).unwrap();
+    assert_eq!(confirmed.next().unwrap().unwrap().slot, 280);
+}
+
+#[test]
+fn shared_fallback_that_keeps_failing_is_a_problem() {
+    let fixture = Fixture::start_with_shared_fallback();
+    fixture.fallback_chain.lock().failure_period = Some(1);
+    wait_until(|| fixture.connection.find_problem().is_some_and(|problem| problem.contains("HTTP 503")));
+    fixture.fallback_chain.lock().failure_period = None;
+    wait_until(|| fixture.connection.find_problem().is_none());
+}
+
+#[test]
+fn response_of_a_shared_fallback_is_read_only_up_to_a_limit() {
+    let runtime = create_runtime();
+    let url = start_server(&runtime, axum::Router::new().fallback(async || vec![b' '; (64 << 20) + 1]));
+    let fixture = Fixture::start_with(|settings| settings.shared_rpc_urls = vec![url]);
+    wait_until(|| fixture.connection.find_problem().is_some_and(|problem| problem.contains("max_response_bytes")));
+}
+
+#[test]
+fn correct_reply_replaces_the_cached_entries_of_a_table() {
+    let (fixture, other) = (Fixture::start(), Address::new_from_array([1; 32]));
+    let cache = fixture.connection.get_table_cache();
+    // A longer length than the table's makes the cache read it again.
+    let read_entries =
+        || cache.find_entries(&TABLE, 9).or(cache.find_entries(&TABLE, 1)).map(|entries| entries.to_vec());
+    for entries in [vec![other, WATCHED, other], vec![WATCHED, other]] {
+        store_table(&fixture, &entries, 0, 100);
+        wait_until(|| read_entries().as_ref() == Some(&entries));
+    }
+}
+
+fn throttle_next_request(fixture: &Fixture) {
+    let mut chain = fixture.chain.lock();
+    let failed_count = chain.request_count + 1;
+    (chain.failed_request, chain.failure_status) = (Some(failed_count), Some(StatusCode::TOO_MANY_REQUESTS));
+    drop(chain);
+    wait_until(|| fixture.chain.lock().request_count >= failed_count);
+}
+
+/// Returns the height of the first reading that was polled after this call.
+fn read_tip_height(fixture: &Fixture) -> Slot {
+    let (started_at, mut reading) = (Instant::now(), None);
+    wait_until(|| {
+        reading = fixture.connection.get_tip_reading().filter(|reading| reading.sent_at >= started_at);
+        reading.is_some()
+    });
+    reading.unwrap().height
+}
+
+#[test]
+fn tip_reading_has_the_block_of_the_first_node_while_the_second_gets_the_polls() {
+    let fixture = Fixture::start_with_fallback();
+    assert_eq!(read_tip_height(&fixture), 332);
+    throttle_next_request(&fixture);
+    wait_until(|| count_polls(&fixture.fallback_chain.lock()) > 0);
+    fixture.chain.lock().confirmed_height = 333;
+    assert_eq!(read_tip_height(&fixture), 333);
+
+    // A first node that is down costs no reading.
+    fixture.chain.lock().failure_period = Some(1);
+    fixture.fallback_chain.lock().confirmed_height = 334;
+    wait_until(|| read_tip_height(&fixture) == 334);
 }
 
 #[test]
 fn node_that_trails_by_three_blocks_loses_the_polls_but_still_supplies_its_blocks() {
-    let fixture = Fixture::start_with_shared_fallback();
+    let fixture = Fixture::start_with_fallback();
     wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
     let set_heights = |chain: &mut Chain| (chain.confirmed_height, chain.finalized_height) = (335, 335);
     set_heights(&mut fixture.fallback_chain.lock());
     wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(335));
+    fixture.fallback_chain.lock().missing_heights = vec![335];
     let blocks = fixture.connection.subscribe_blocks(331).unwrap().messages;
     wait_until(|| fixture.chain.lock().list_fetched_slots().contains(&convert_to_slot(335)));
-    set_heights(&mut fixture.chain.lock());
+    // Only a child shows that the second node is wrong to call the slot skipped.
+    [&fixture.chain, &fixture.fallback_chain].iter().for_each(|chain| chain.lock().confirmed_height = 336);
+    fixture.chain.lock().finalized_height = 336;
     assert!(blocks.take(5).map(|block| block.unwrap().slot).eq(331..=335));
 }
 
@@ -81,13 +194,12 @@ fn wait_for_probes(fixture: &Fixture) {
 #[test]
 fn fallback_that_is_slow_or_has_a_wrong_height_takes_no_poll() {
     // The chain advances by four blocks during the slow node's delay.
-    let faults: [fn(&mut Chain); 3] = [
+    let faults: [fn(&mut Chain); 2] = [
         |chain| (chain.delay, chain.confirmed_height) = (Duration::from_millis(800), 336),
         |chain| chain.height_error = 10,
-        |chain| (chain.height_error, chain.slot_error, chain.context_error) = (1_000, 1_000, 1_000),
     ];
     for apply_fault in faults {
-        let fixture = Fixture::start_with_shared_fallback();
+        let fixture = Fixture::start_with_fallback();
         wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
         apply_fault(&mut fixture.fallback_chain.lock());
         wait_for_probes(&fixture);
@@ -100,7 +212,7 @@ fn fallback_that_is_slow_or_has_a_wrong_height_takes_no_poll() {
 #[test]
 fn finalized_block_advances_although_the_first_node_reports_an_old_or_wrong_one() {
     for height_error in [0, 10] {
-        let fixture = Fixture::start_with_shared_fallback();
+        let fixture = Fixture::start_with_fallback();
         wait_until(|| fixture.poll_link().unwrap().final_slot == 300);
         fixture.chain.lock().height_error = height_error;
         fixture.fallback_chain.lock().finalized_height = 305;
@@ -121,68 +233,16 @@ fn read_first_slot(fixture: &Fixture) -> Slot {
     fixture.connection.subscribe_state().unwrap().messages.next().unwrap().unwrap().get_newest_slot()
 }
 
-/// Waits until the connection has rejected the fallback's bank twice more.
-fn expect_unverified_heights(fixture: &Fixture) {
-    fixture.fallback_chain.lock().calls.clear();
-    wait_until(|| count_polls(&fixture.fallback_chain.lock()) >= 3);
-    assert_eq!((fixture.connection.get_height_anchor(), fixture.poll_link().unwrap().newest_slot), (None, None));
-    assert!(fixture.connection.needs_peer_anchors());
-    assert!(fixture.connection.find_problem().unwrap().contains("heights"));
-}
-
-fn create_peer_anchor(fixture: &Fixture, height_error: i64, independent_fallbacks: &[usize]) -> PeerAnchor {
-    let anchor = HeightAnchor {
-        height: 300_u64.saturating_add_signed(height_error),
-        blockhash: fixture.chain.lock().get_hash(300),
-    };
-    PeerAnchor { anchor, independent_fallbacks: independent_fallbacks.to_vec() }
-}
-
 #[test]
 fn wrong_heights_of_a_shared_fallback_are_never_published_before_the_own_node_answers() {
     for height_error in [-150, 1_000_000] {
         let fixture = Fixture::start_without_own_node(height_error);
-        expect_unverified_heights(&fixture);
+        wait_for_probes(&fixture);
+        assert_eq!((fixture.connection.get_height_anchor(), fixture.poll_link().unwrap().newest_slot), (None, None));
         fixture.chain.lock().failure_period = None;
         assert_eq!(read_first_slot(&fixture), 332);
         wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
     }
-}
-
-#[test]
-fn three_peers_replace_the_wrong_heights_of_a_shared_fallback() {
-    let fixture = Fixture::start_without_own_node(-40);
-    let [right, wrong] = [0, -40].map(|height_error| create_peer_anchor(&fixture, height_error, &[0]));
-    fixture.connection.set_peer_anchors(vec![wrong.clone(), right.clone(), right.clone()], 3);
-    expect_unverified_heights(&fixture);
-    fixture.connection.set_peer_anchors(vec![wrong, right.clone(), right.clone(), right.clone()], 3);
-    assert_eq!(read_first_slot(&fixture), 332);
-    wait_until(|| fixture.poll_link().is_ok_and(|link| (link.newest_slot, link.final_slot) == (Some(332), 300)));
-    assert_eq!(fixture.connection.get_height_anchor(), Some(right.anchor));
-    assert!(!fixture.connection.needs_peer_anchors());
-}
-
-#[test]
-fn two_peers_verify_a_shared_fallback_that_is_the_own_node_of_neither() {
-    let fixture = Fixture::start_without_own_node(0);
-    let [independent, dependent] = [&[0][..], &[]].map(|indexes| create_peer_anchor(&fixture, 0, indexes));
-    fixture.connection.set_peer_anchors(vec![independent.clone(), dependent], 3);
-    expect_unverified_heights(&fixture);
-    fixture.connection.set_peer_anchors(vec![independent; 2], 3);
-    assert_eq!(read_first_slot(&fixture), 332);
-}
-
-#[test]
-fn chain_that_is_read_anew_from_a_shared_fallback_keeps_its_heights() {
-    let fixture = Fixture::start_with_shared_fallback();
-    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
-    let mut fallback = fixture.fallback_chain.lock();
-    (fallback.height_error, fallback.confirmed_height, fallback.fork) = (-40, 340, 1);
-    drop(fallback);
-    fixture.chain.lock().failure_period = Some(1);
-    wait_until(|| fixture.connection.needs_peer_anchors());
-    fixture.fallback_chain.lock().fork = 0;
-    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(340));
 }
 
 #[test]
@@ -210,7 +270,7 @@ fn count_polls(chain: &Chain) -> usize {
 
 #[test]
 fn node_that_keeps_failing_loses_its_calls() {
-    let fixture = Fixture::start_with_shared_fallback();
+    let fixture = Fixture::start_with_fallback();
     wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
     fixture.chain.lock().failure_period = Some(1);
     let request_count = fixture.chain.lock().request_count;
@@ -225,7 +285,8 @@ fn node_that_has_throttled_once_precedes_a_fallback_that_is_dead_or_frozen() {
     let faults: [fn(&mut Chain); 2] =
         [|chain| chain.delay = TIMEOUT, |chain| (chain.confirmed_height, chain.finalized_height) = (200, 200)];
     for apply_fault in faults {
-        let fixture = Fixture::start_with_two_chains(|_| {}, apply_fault);
+        let fixture = Fixture::start_with_fallback();
+        apply_fault(&mut fixture.fallback_chain.lock());
         wait_until(|| fixture.chain.lock().calls.iter().filter(|call| call["method"] == "getHealth").count() >= 5);
         let mut chain = fixture.chain.lock();
         let failed_count = chain.request_count + 1;
@@ -244,10 +305,10 @@ fn confirmed_block_that_only_a_shared_fallback_calls_final_is_not_followed() {
     let mut confirmed = fixture.connection.subscribe_confirmed_blocks().messages;
     let mut blocks = fixture.connection.subscribe_blocks(301).unwrap().messages;
     assert_eq!(confirmed.next().unwrap().unwrap().slot, 301);
-    // The claim is too close to the own node's to be contradicted.
     fixture.fallback_chain.lock().finalized_height = 305;
-    wait_until(|| fixture.poll_link().unwrap().final_slot == 305);
-    assert!(blocks.next().unwrap().unwrap_err().to_string().contains("no own node"));
+    let reader = std::thread::spawn(move || blocks.next().unwrap());
+    wait_for_probes(&fixture);
+    assert_eq!((fixture.poll_link().unwrap().final_slot, reader.is_finished()), (300, false));
 
     // The cluster abandons the block, and its replacement holds a landing.
     for chain in [&fixture.chain, &fixture.fallback_chain] {
@@ -256,22 +317,25 @@ fn confirmed_block_that_only_a_shared_fallback_calls_final_is_not_followed() {
         (chain.fork, chain.confirmed_height, chain.finalized_height) = (1, 340, 308);
     }
     wait_until(|| fixture.poll_link().unwrap().final_slot == 308);
+    assert!(reader.join().unwrap().is_err());
     let block = fixture.connection.subscribe_blocks(301).unwrap().messages.next().unwrap().unwrap();
     assert_eq!(block.transactions.len(), 1);
 }
 
 #[test]
-fn own_node_that_reports_an_old_finalized_block_proves_finality_with_the_block_itself() {
-    let fixture = Fixture::start_with_two_chains(|own| own.reported_final_height = Some(200), |_| {});
-    assert_eq!(fixture.read_heights(298, 3).0, [298, 299, 300]);
+fn second_own_node_replaces_one_that_reports_an_old_finalized_block() {
+    let fixture = Fixture::start_with_fallback();
+    fixture.chain.lock().reported_final_height = Some(200);
+    [&fixture.chain, &fixture.fallback_chain].iter().for_each(|chain| chain.lock().finalized_height = 303);
+    assert_eq!(fixture.read_heights(301, 3).0, [301, 302, 303]);
 }
 
 #[test]
-fn shared_fallback_that_calls_confirmed_blocks_final_answers_no_landing_early() {
+fn shared_fallback_that_calls_confirmed_blocks_final_supplies_none_early() {
     let fixture = Fixture::start_with_two_chains(|_| {}, |shared| shared.finalized_height = 332);
     wait_for_probes(&fixture);
     let (sender, receiver) = std::sync::mpsc::channel();
-    let blocks = fixture.connection.subscribe_fallback_blocks(None, 301).unwrap().messages;
+    let blocks = fixture.connection.subscribe_fallback_blocks(0, 301).messages;
     std::thread::spawn(move || blocks.take(1).for_each(|block| _ = sender.send(block.unwrap().slot)));
     wait_until(|| fixture.fallback_chain.lock().list_fetched_slots().contains(&convert_to_slot(301)));
     wait_for_probes(&fixture);

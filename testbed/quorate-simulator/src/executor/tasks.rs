@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
 use futures::{FutureExt, StreamExt};
 use quorate_node::{BlockEntry, Task};
-use quorate_recovery::{run_audits, run_comparisons, run_gap_transfer, serve_transfers, skip_blocks};
+use quorate_recovery::{run_audits, run_comparisons, run_gap_transfer, serve_transfers};
 use quorate_types::{ExecutorIndex, IntentKey, Slot};
 use quorate_wire::{CatchUpRequest, Clock};
 
@@ -102,14 +102,22 @@ impl Process {
     fn scan_blocks(&mut self, environment: &mut Environment, followed_slot: Slot) {
         let (sender, blocks) = unbounded();
         self.ledger_link.subscribe_blocks(environment, followed_slot, sender);
+        let fallback = self.ledger_link.fallback.clone();
         self.spawn(async move |node| {
-            let (mut blocks, mut skipped_slot) = (blocks.peekable(), 0);
+            let (mut blocks, mut skipped_slot, mut checks) = (blocks.peekable(), 0, Vec::new());
             while let Some((block, entries)) = blocks.next().await {
                 let slot = block.slot;
                 let Some((entries, records)) = entries else {
                     let connect = async |peer| connect_to_peer(&node, peer).await;
-                    skipped_slot =
-                        skip_blocks(&*node, slot.max(skipped_slot + 1), &[], connect).await.unwrap_or(skipped_slot);
+                    let peers = fallback.list_independent_peers(node.get_cluster().peers);
+                    let read_blocks = |_, first_slot| fallback.read_blocks(first_slot);
+                    let skip = node.skip_missing_blocks(
+                        slot.max(skipped_slot + 1),
+                        (&peers, &mut checks),
+                        read_blocks,
+                        connect,
+                    );
+                    skipped_slot = skip.await.unwrap_or(skipped_slot);
                     // The reports of the gap that have arrived meanwhile need no attempt of their own.
                     while Pin::new(&mut blocks).next_if(|block| block.1.is_none()).now_or_never().flatten().is_some() {}
                     continue;

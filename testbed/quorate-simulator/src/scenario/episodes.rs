@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::Scenario;
 use super::generator::{Generator, choose};
-use crate::{FaultKind, Pin, RollbackScope, SECOND, Trigger};
+use crate::{FaultKind, Pin, RollbackScope, SECOND, SharedFallback, Trigger};
 
 /// No other trigger of a scenario has a number from here on.
 const CAPPED_INTENT_NUMBER: u64 = 1 << 20;
@@ -80,11 +80,21 @@ impl Generator {
     pub(super) fn add_omissions(&mut self, scenario: &mut Scenario, omitting: ExecutorSet) {
         let (all, duration_us) = (self.get_all_executors(), 2 * self.duration_us + 2 * self.recovery_us);
         let receipt_loss = FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 };
-        let block_lag = FaultKind::BlockLag { delay_us: self.random.random_range(0..duration_us) };
+        let delay_us = self.random.random_range(0..duration_us);
+        let block_lag = FaultKind::BlockLag { delay_us };
         scenario.add_fault(0, duration_us, FaultKind::OmittedLandings.with_targets(omitting.iter()));
         scenario.add_fault(0, duration_us, receipt_loss.with_targets(all.iter()));
         scenario.add_fault(0, duration_us, block_lag.with_targets((all - omitting).iter()));
         let restart = choose(&mut self.random, &[FaultKind::Kill, FaultKind::Wipe]);
         scenario.add_fault(self.draw_time_us(), 0, restart.with_targets([self.draw_member(all - omitting)]));
+        // In half of the runs the others also lack their blocks, so that a shared fallback is the third witness.
+        let has_bit = |index: u32| delay_us >> index & 1 == 1;
+        if has_bit(0) {
+            let followers = omitting.filter(|index| has_bit(1) && has_bit(4 + index as u32));
+            let (invents_landings, invents_records) = (has_bit(2), has_bit(2) && has_bit(3));
+            let fallback = FaultKind::SharedFallback(SharedFallback { followers, invents_landings, invents_records });
+            scenario.add_fault(0, duration_us, fallback.with_targets(all.iter()));
+            scenario.add_fault(0, duration_us, FaultKind::MissingBlocks.with_targets((all - omitting).iter()));
+        }
     }
 }

@@ -22,6 +22,7 @@ mod default_pins;
 mod documents;
 mod emergency_stop;
 mod epochs;
+mod fallbacks;
 mod fee_payer_changes;
 mod fixture;
 mod groups;

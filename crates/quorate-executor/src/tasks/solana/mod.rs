@@ -15,9 +15,8 @@ use super::Tasks;
 impl Tasks {
     /// Has no effect on another ledger.
     pub(super) fn start_solana_tasks(self: &Arc<Self>) {
-        let Ok(solana) = self.find_solana() else { return };
-        if solana.count_shared_fallbacks() > 0 {
-            self.spawn("height-anchors", Placement::Any, |tasks| tasks.copy_height_anchors());
+        if self.find_solana().is_err() {
+            return;
         }
         self.spawn("peer-prices", Placement::Any, |tasks| tasks.copy_peer_prices());
         self.spawn("own-price-copy", Placement::Any, |tasks| tasks.copy_own_prices());

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::LedgerError;
-use crate::solana::pool::{NodePool, NodeRole};
+use crate::solana::pool::NodePool;
 use crate::solana::rate_limiter::Priority;
 use crate::solana::rpc::{
     AccountJson, Base58, ClusterCheck, Contextual, MIN_CONTEXT_SLOT_CODE, Reply, SCAN_METHOD, create_error,
@@ -77,7 +77,7 @@ async fn read_rule(
     let mut last_error = create_error(format!("no own node has reached slot {min_slot}"));
     for _ in 0..MAX_ATTEMPT_COUNT {
         let mut is_trailing = false;
-        for node_index in pool.list_nodes().into_iter().filter(|&index| pool.get_role(index) == NodeRole::Own) {
+        for node_index in pool.list_nodes() {
             match pool.call_node(node_index, &calls, (Priority::Bulk, ClusterCheck::Genesis), parse_replies).await {
                 Ok(Some(accounts)) if accounts.context.slot >= min_slot => return Ok(accounts),
                 Ok(_) => is_trailing = true,
