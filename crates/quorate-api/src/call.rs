@@ -15,6 +15,9 @@ pub struct Call {
     pub operation: Option<Operation>,
     #[prost(uint64, optional, tag = "6")]
     pub default_pin_slot: Option<u64>,
+    /// A stopped executor of another group has forwarded the call, so it may start no intent.
+    #[prost(bool, tag = "7")]
+    pub is_ingress_stopped: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]

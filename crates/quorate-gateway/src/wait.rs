@@ -9,7 +9,7 @@ use quorate_config::Scope;
 use quorate_types::{GroupId, PendingReason, Slot};
 use serde::Deserialize;
 
-use crate::calls::{CallEvent, CallTable};
+use crate::calls::{CallEvent, CallTable, IntentOrigin};
 use crate::forwarding::clear_voters;
 use crate::service::Service;
 use crate::tokens::Caller;
@@ -108,9 +108,9 @@ impl Service {
         let (mut calls, validator) = (CallTable::new(caller), self.create_validator());
         let raised_slot = min_pin_slot.filter(|&slot| slot > validator.state.pin_slot);
         let raised_intent = raised_slot.map(|slot| Intent { pinned_slot: Some(slot), ..intent.clone() });
-        let names_pin = intent.pinned_slot.is_some();
+        let origin = IntentOrigin { names_pin: intent.pinned_slot.is_some(), is_ingress_stopped: false };
         let intent = raised_intent.as_ref().unwrap_or(intent);
-        calls.stage_intent(self, (&validator, caller), 0, intent, names_pin, wait.wait_ms)?;
+        calls.stage_intent(self, (&validator, caller), 0, intent, origin, wait.wait_ms)?;
         drop(validator);
         self.wait_for_result(calls, wait.wait_for).await
     }

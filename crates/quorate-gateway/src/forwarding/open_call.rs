@@ -66,7 +66,7 @@ impl OpenCall {
         self.tried_links.insert(link_index);
         (self.unsent_since, self.rejected_at) = (None, None);
         let operation = late_id.map(Operation::GetIntentId).or_else(|| call.operation.clone());
-        Call { tag, wait_ms, operation, default_pin_slot: call.default_pin_slot }
+        Call { tag, wait_ms, operation, ..*call }
     }
 
     /// Returns whether a copy without a reply may have had an effect.

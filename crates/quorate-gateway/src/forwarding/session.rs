@@ -167,6 +167,7 @@ impl ForwardedCall {
     fn complete_request(&mut self, service: &Service, caller: &Caller, has_trigger_time: bool) -> Result<(), ApiError> {
         self.wait = Duration::from_millis(resolve_wait_ms(self.call.wait_ms)?.into());
         self.arrived_ms = service.engine.get_time_ms();
+        self.call.is_ingress_stopped = service.get_engine_state().is_stopped;
         if let (Some(Operation::Submit(bytes)), false) = (&mut self.call.operation, has_trigger_time) {
             let mut encoded_intent = bytes.to_vec();
             Intent::append_trigger_time(service.create_validator().get_default_trigger_time_ms()?, &mut encoded_intent);

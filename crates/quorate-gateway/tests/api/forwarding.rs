@@ -9,7 +9,7 @@ use quorate_api::proto::{CallBatch, ReplyBatch, StreamOutcomesRequest, intent_an
 use quorate_api::{Intent, format_intent_json};
 use quorate_cluster::emulator::PortAllocator;
 use quorate_config::{ClusterPlan, GroupId, InitializedCluster, TlsIdentity, initialize_cluster};
-use quorate_gateway::{Engine, Gateway, GatewaySettings, Preview, Rejection, Reply, serve};
+use quorate_gateway::{Engine, Gateway, GatewaySettings, NodeState, Preview, Rejection, Reply, serve};
 use quorate_types::{Answer, BlockTime, IntentKey, Outcome};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -20,7 +20,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 use crate::fixture::{add_token, create_intent, get_error, wait_until};
 use crate::grpc::create_call;
 use crate::held_requests::{LARGE_INTENT_BYTES, create_large_call};
-use crate::scripted_engine::{Script, ScriptedEngine, create_outcome};
+use crate::scripted_engine::{READY, Script, ScriptedEngine, create_outcome};
 
 /// The indexes of the executors of `g1`. The tests call executor 0.
 const OWNERS: [usize; 3] = [3, 4, 5];
@@ -433,4 +433,31 @@ async fn forwarded_intents_count_against_their_token() {
         }
     }
     panic!("the executor holds {held_count} intents of {LARGE_INTENT_BYTES} bytes");
+}
+
+#[tokio::test]
+async fn stopped_executor_starts_no_intent_of_another_group_and_answers_its_known_ids() {
+    let groups = TwoGroups::start();
+    groups.engines[0].state.send_replace(NodeState { is_stopped: true, ..READY });
+    groups.add_outcomes(1, 0..1);
+    let triggered_at_ms = Some(groups.engines[0].get_time_ms());
+    let create_intent = |number| Intent { window_ms: 60_000, triggered_at_ms, ..groups.create_foreign_intent(number) };
+    assert_eq!(groups.submit(&create_intent(0)).await.1["status"], "submitted");
+    assert_eq!(get_error(&groups.submit(&create_intent(1)).await), (503, "stopped"));
+
+    let (sender, mut replies) = groups.open_stream().await;
+    wait_until(async || {
+        let backups = vec![create_call(1, &create_intent(2))];
+        sender.unbounded_send(CallBatch { backups, ..CallBatch::default() }).unwrap();
+        OWNERS.iter().any(|&index| groups.engines[index].promote_backups() > 0)
+    })
+    .await;
+    while !format!("{:?}", replies.message().await.unwrap().unwrap().replies).contains("code: \"stopped\"") {
+        assert_eq!(groups.count_requests(&OWNERS), 0);
+    }
+    assert_eq!(groups.count_requests(&OWNERS), 0);
+
+    // A client in doubt resends its intent after the window, and needs a final answer.
+    let expired = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent(1) };
+    assert_eq!(groups.submit(&expired).await.0, 200);
 }
