@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use futures::executor::block_on;
 use quorate_recovery::{CatchUpStream, TransferCounts, run_audits, run_comparisons, run_gap_transfer, serve_transfers};
 use quorate_scheduling::{Placement, place_thread};
@@ -21,7 +22,7 @@ use crate::alarms::AlarmCause;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The requester reads no faster than its disk writes.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Further connections are closed at once.
+/// Further streams are closed after their handshake. The listener limits the handshakes.
 const MAX_CONNECTION_COUNT: usize = 32;
 /// The pause after a failed accept, whose cause (no free file descriptor) lasts a while.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -120,16 +121,13 @@ impl Tasks {
                 std::thread::sleep(ACCEPT_RETRY_DELAY);
                 continue;
             };
-            if Arc::strong_count(&connection_counter) > MAX_CONNECTION_COUNT {
-                continue;
-            }
-            let connection = Arc::clone(&connection_counter);
+            let connection_counter = Arc::downgrade(&connection_counter);
             let tasks = Arc::clone(self);
             let spawned = std::thread::Builder::new().name("catch-up-serve".to_owned()).spawn(move || {
                 // Until its own start has ended, the executor has no better use for its CPUs.
                 place_thread(if tasks.node.is_ready() { Placement::Idle } else { Placement::Any });
-                let (_connection, source) = (connection, incoming.get_source());
-                if let Err(error) = tasks.serve_peer(incoming) {
+                let source = incoming.get_source();
+                if let Err(error) = tasks.serve_peer(incoming, &connection_counter) {
                     tracing::info!(%source, "a catch-up stream ended early: {error:#}");
                 }
             });
@@ -152,8 +150,14 @@ impl Tasks {
         Ok(FramedStream { stream, expected_hash: Some(genesis_hash), peeked_frame: None })
     }
 
-    fn serve_peer(&self, incoming: IncomingStream) -> anyhow::Result<()> {
-        let mut stream = self.start_stream(incoming.authenticate()?)?;
+    /// Each authenticated stream holds a strong reference to `connection_counter`, as does the listener's thread.
+    fn serve_peer(&self, incoming: IncomingStream, connection_counter: &Weak<()>) -> anyhow::Result<()> {
+        let (stream, _connection) = (incoming.authenticate()?, connection_counter.upgrade());
+        ensure!(
+            connection_counter.strong_count() <= MAX_CONNECTION_COUNT + 1,
+            "{MAX_CONNECTION_COUNT} others are open"
+        );
+        let mut stream = self.start_stream(stream)?;
         stream.stream.set_timeout(WRITE_TIMEOUT)?;
         match block_on(stream.receive_frame())? {
             CatchUpFrame::AnnotationRequest => self.serve_annotations(&mut stream)?,
