@@ -8,11 +8,17 @@ use std::path::{Path, PathBuf};
 use quorate_types::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{ConfigError, check_range, check_unique, check_value};
+use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value};
+use crate::executor_config::ExecutorConfig;
+use crate::files::{read_text, write_text};
 use crate::keys::{Keypair, PublicKey};
 use crate::signers::load_expected_keypair;
 
 const MAX_FEE_PAYER_COUNT: usize = 16;
+/// Beside `executor.toml`. Each line has the address of a retired fee payer, and a slot after it was added.
+const RETIREMENT_SLOTS_FILE: &str = "retired-fee-payer-slots.txt";
+/// From this cluster version on, every retirement has a line in that file.
+const RETIREMENT_SLOTS_VERSION: u8 = 9;
 
 /// One `[[fee_payer]]` table of an executor's configuration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +38,43 @@ impl FeePayerEntry {
     /// Reads `key_file`, and checks that it is the key of `address`.
     pub fn load_keypair(&self, base_directory: &Path) -> Result<Keypair, ConfigError> {
         load_expected_keypair("fee_payer", self.address, &base_directory.join(&self.key_file))
+    }
+}
+
+/// Parses the lines of `path` that are not blank. A file that does not exist has none.
+fn parse_lines<T>(path: &Path, format: &str, parse_line: impl Fn(&str) -> Option<T>) -> Result<Vec<T>, ConfigError> {
+    let text = if path.exists() { read_text(path)? } else { String::new() };
+    let create_error = |line| ConfigError::from_value("line", line, format_args!("expected {format}"));
+    let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+    lines.map(|line| parse_line(line).ok_or_else(|| create_error(line))).collect::<Result<_, _>>().with_path(path)
+}
+
+impl ExecutorConfig {
+    fn read_retirement_slots(&self) -> Result<Vec<(PublicKey, Slot)>, ConfigError> {
+        let parse_line = |line: &str| {
+            let (address, slot) = line.split_once(' ')?;
+            Some((address.parse().ok()?, slot.parse().ok()?))
+        };
+        let path = self.base_directory.join(RETIREMENT_SLOTS_FILE);
+        parse_lines(&path, "an address and a slot", parse_line)
+    }
+
+    pub(crate) fn save_retirement_slot(&self, address: PublicKey, slot: Slot) -> Result<(), ConfigError> {
+        let mut slots = self.read_retirement_slots()?;
+        let earlier_slot = slots.extract_if(.., |entry| entry.0 == address).map(|entry| entry.1).max();
+        slots.push((address, slot.max(earlier_slot.unwrap_or(0))));
+        let text: String = slots.iter().map(|(address, slot)| format!("{address} {slot}\n")).collect();
+        write_text(&self.base_directory.join(RETIREMENT_SLOTS_FILE), &text)
+    }
+
+    /// Returns each retired fee payer with a slot after it was added. A disk that has followed that slot has heard of the key.
+    pub fn load_retired_fee_payers(&self) -> Result<Vec<(PublicKey, Slot)>, ConfigError> {
+        let has_all_slots = self.document.cluster_version.0 >= RETIREMENT_SLOTS_VERSION;
+        let default_slot = if has_all_slots { self.document.cluster_version_slot } else { Slot::MAX };
+        let addresses = parse_lines(&self.get_retired_fee_payers_path(), "an address", |line| line.parse().ok())?;
+        let slots = self.read_retirement_slots()?;
+        let others = addresses.into_iter().filter(|address| slots.iter().all(|entry| entry.0 != *address));
+        Ok(others.map(|address| (address, default_slot)).chain(slots.iter().copied()).collect())
     }
 }
 

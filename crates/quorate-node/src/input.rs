@@ -142,6 +142,10 @@ pub enum RouterInput<W> {
     Command(OperatorCommand, oneshot::Sender<()>),
     /// A record of this cluster in a final block.
     LandedRecord(Box<Epoch>),
+    /// A marker of this cluster in a final block.
+    LandedMarker(Box<quorate_rules::Marker>),
+    /// See [`MembershipTracker::handle_unknown_landing`].
+    UnknownLanding,
     CatchUpResult(ExecutorIndex, Option<Box<CatchUpReply>>),
 }
 

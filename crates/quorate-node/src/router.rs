@@ -9,7 +9,7 @@ use quorate_membership::{
     DocumentEffect, DocumentGossip, Effect, HealthInput, HealthMonitor, LocalStatus, MembershipTracker, RecoveryWait,
 };
 use quorate_recovery::Replay;
-use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
+use quorate_rules::{FeePayerAddress, Incarnations, LogSequence, Marker};
 use quorate_spending::SpendingReporter;
 use quorate_types::{Backoff, ExecutorIndex, ExecutorSet, Slot};
 use quorate_wire::{
@@ -143,6 +143,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         self.apply_effects();
     }
 
+    /// See [`MembershipTracker::set_retired_fee_payers`]. The driver calls this before the first pass.
+    pub fn set_retired_fee_payers(&mut self, retired: Vec<(FeePayerAddress, Slot)>) {
+        self.tracker.set_retired_fee_payers(retired);
+    }
+
     pub fn poll_task(&mut self) -> Option<Task> {
         self.tasks.pop_front()
     }
@@ -230,7 +235,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         self.apply_effects();
         if is_due && !self.is_superseded {
             self.publish_fence();
-            self.record_sender.send_record(&self.node, now_us, self.tracker.get_endorsed_record());
+            self.record_sender.send_records(&self.node, now_us, self.tracker.get_endorsed_record());
         }
         is_due
     }
@@ -269,6 +274,9 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::AwaitDocument(id, reply) => {
                 self.advance_documents(now_us);
                 let members = self.documents.list_awaited_members(id);
+                if members.is_empty() {
+                    self.record_sender.add_marker(Marker::AppliedDocument(self.documents.get_document().lineage.id));
+                }
                 self.handle_input(now_us, RouterInput::AwaitedMembers { members, waited_us: 0 });
                 self.reply_to_task(reply, members);
             }
@@ -299,6 +307,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 self.tracker.handle_landed_record(*epoch);
                 self.apply_effects();
             }
+            RouterInput::LandedMarker(marker) => {
+                self.record_sender.handle_landed_marker(&marker);
+                self.tracker.handle_landed_marker(*marker);
+            }
+            RouterInput::UnknownLanding => self.tracker.handle_unknown_landing(),
             RouterInput::CatchUpResult(peer, reply) => {
                 self.tracker.handle_catch_up_result(now_us, peer, reply.map(|reply| *reply));
                 self.apply_effects();
@@ -507,6 +520,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.node.broadcast_input(|| ShardInput::Block(followed));
                     self.tasks.push_back(Task::ScanBlocks { followed_slot: followed.slot });
                 }
+                Effect::SendMarker(marker) => self.record_sender.add_marker(marker),
                 Effect::Activate => {
                     let start_watermark = self.tracker.get_persistent_state().retention_watermark;
                     *self.node.recovery.start_watermark.lock() = Some(start_watermark);

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 pub type FeePayerAddress = [u8; 32];
 
+/// A report must fit in a packet. Only retired keys come after this many entries, and each executor has its own list of those.
+const MAX_UNCONFIGURED_INDEX: usize = 128;
+
 /// What an executor tells its peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeePayerReport {
@@ -57,9 +60,8 @@ impl FeePayerTable {
     pub fn apply_report(&mut self, reporter: ExecutorIndex, report: &FeePayerReport, is_recovering: bool) {
         let watched = &report.watched;
         for &(address, is_configured) in watched {
-            if (is_configured || is_recovering) && self.entries.iter().all(|entry| entry.address != address) {
-                let (configured_by, watched_by) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
-                self.entries.push(WatchedFeePayer { address, configured_by, watched_by, last_slot: None });
+            if is_configured || is_recovering {
+                self.watch_address(address);
             }
         }
         self.reporters.insert(reporter);
@@ -76,6 +78,25 @@ impl FeePayerTable {
                 }
             }
         }
+    }
+
+    /// Watches `address`, if it is new, until the transactions that can be in flight have expired.
+    pub fn watch_address(&mut self, address: FeePayerAddress) {
+        if self.entries.iter().all(|entry| entry.address != address) {
+            let (configured_by, watched_by) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
+            self.entries.push(WatchedFeePayer { address, configured_by, watched_by, last_slot: None });
+        }
+    }
+
+    /// Forgets what the minority `unheard` has configured. This disk may be from before a retirement, and only they could
+    /// report that. They sign nothing that lands without an executor that has the key too.
+    pub fn forget_configurations(&mut self, unheard: ExecutorSet) {
+        self.entries.iter_mut().for_each(|entry| entry.configured_by = entry.configured_by - unheard);
+    }
+
+    /// Stops watching the addresses that none of `reporters` has configured, and none of `active` watches.
+    pub fn retain_reported(&mut self, reporters: ExecutorSet, active: ExecutorSet) {
+        self.entries.retain(|entry| !(entry.configured_by & reporters | entry.watched_by & active).is_empty());
     }
 
     /// Takes the confirmations of `unheard` from a peer's report. This disk may be from before them, and only they could repeat them.
@@ -104,8 +125,12 @@ impl FeePayerTable {
     }
 
     pub fn create_report(&self, own_index: ExecutorIndex, now_us: u64) -> FeePayerReport {
-        let watched = self.entries.iter().map(|entry| (entry.address, entry.configured_by.contains(own_index)));
-        let unconfirmed = self.entries.iter().map(|entry| self.reporters - entry.watched_by).collect();
+        let is_reported = |&(index, entry): &(usize, &WatchedFeePayer)| {
+            index < MAX_UNCONFIGURED_INDEX || !entry.configured_by.is_empty()
+        };
+        let entries = self.entries.iter().enumerate().filter(is_reported).map(|(_, entry)| entry);
+        let watched = entries.clone().map(|entry| (entry.address, entry.configured_by.contains(own_index)));
+        let unconfirmed = entries.map(|entry| self.reporters - entry.watched_by).collect();
         FeePayerReport { sent_us: now_us, watched: watched.collect(), unconfirmed }
     }
 

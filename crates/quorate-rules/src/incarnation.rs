@@ -9,8 +9,23 @@ pub struct Incarnation {
     /// At least the ledger's newest slot after the start, so above the incarnations that every reachable peer forgot.
     pub slot: Slot,
     pub counter: u64,
-    /// Separates two processes that start from copies of one disk.
+    /// Separates two processes that start from copies of one disk. The bits of [`DISK_ID_MASK`] are drawn only at a disk's
+    /// first start.
     pub nonce: u64,
+}
+
+const DISK_ID_MASK: u64 = 0xff_ffff << 40;
+
+impl Incarnation {
+    /// Returns the nonce of the next start on the disk that has chosen this incarnation.
+    pub fn derive_nonce(self, random_bits: u64) -> u64 {
+        if self == Self::default() { random_bits } else { self.nonce & DISK_ID_MASK | random_bits & !DISK_ID_MASK }
+    }
+
+    /// Returns whether both incarnations were chosen on one disk, or on copies of one. No rule of the fault model needs this.
+    pub fn has_same_disk(self, other: Self) -> bool {
+        (self.nonce ^ other.nonce) & DISK_ID_MASK == 0
+    }
 }
 
 /// The newest known incarnation of each executor. The order is lexicographic, so a merge never lowers a vector.

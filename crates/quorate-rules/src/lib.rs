@@ -19,7 +19,7 @@
 //! | No vote passes an unread record by more than the fence | [`compute_max_pin_slot`] |
 //! | Which copies complete a start or a join | [`SourceRules`] |
 //!
-//! The rules of the emergency stop are in `quorate-membership`.
+//! The rules of the emergency stop, and those by which a start consults the ledger, are in `quorate-membership`.
 
 mod answer;
 mod batch;
@@ -29,6 +29,7 @@ mod fee_payers;
 mod grant;
 mod incarnation;
 mod ledger_identity;
+mod marker;
 mod quorums;
 mod record;
 mod refusal;
@@ -47,6 +48,7 @@ pub use fee_payers::{FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTab
 pub use grant::{ClaimNumber, GrantTally};
 pub use incarnation::{Incarnation, Incarnations};
 pub use ledger_identity::{ExpectedLedger, GenesisHash, LedgerMismatch};
+pub use marker::Marker;
 pub use quorums::Quorums;
 pub use record::{Close, MAX_ROUND_COUNT, Record, Version, Vote};
 pub use refusal::{

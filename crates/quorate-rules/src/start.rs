@@ -34,7 +34,7 @@ impl SourceRules {
     /// Returns whether the sources have a close of every refusal, and every final stop. Each member stores those, so it takes
     /// one synced member whose disk is intact, or that has since been checked by its own start.
     pub fn covers_refusals(&self, sources: &Sources) -> bool {
-        let is_overridden = (self.members - sources.forced).is_empty() && !sources.with_data.is_empty();
+        let is_overridden = (self.members - sources.forced).is_empty();
         !(sources.synced & sources.active).is_empty()
             || sources.synced.len() >= self.quorum_size
             || (self.members - sources.all).is_empty() && !sources.synced.is_empty()

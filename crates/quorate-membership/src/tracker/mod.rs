@@ -4,6 +4,7 @@
 //! [`MembershipTracker::get_next_timeout_us`], and after each call carries out the effects, in order.
 
 mod clock;
+mod cold_start;
 mod epochs;
 mod fee_payers;
 mod inherited_damage;
@@ -22,7 +23,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use clock::CLOCK_TOLERANCE_US;
-use quorate_rules::{EpochKnowledge, FeePayerLists, FeePayerReport, Incarnation, Incarnations, LogSequence};
+use quorate_rules::{EpochKnowledge, FeePayerLists, FeePayerReport, Incarnation, Incarnations, LogSequence, Marker};
 use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, IncompleteSlots, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{
     CatchUpRequest, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension, MAX_FEED_LAG_SLOTS, Membership,
@@ -35,6 +36,7 @@ pub use start::RecoveryStage;
 pub use view::PeerStatus;
 
 use self::clock::{ClusterClock, PeerClock};
+use self::cold_start::ColdStart;
 use self::epochs::EpochTracker;
 use self::fee_payers::FeePayerExchange;
 use self::inherited_damage::EarlierState;
@@ -81,6 +83,8 @@ pub enum Effect {
     StartBlockScan {
         followed: BlockTime,
     },
+    /// Send this to the ledger until a block has it.
+    SendMarker(Marker),
     /// Abandon the copies in progress, then activate every shard.
     Activate,
     /// Apply or lift the emergency stop, and store that before any further effect.
@@ -141,6 +145,7 @@ pub struct MembershipTracker {
     effects: VecDeque<Effect>,
     log: StateLog,
     start: Start,
+    cold_start: ColdStart,
     transfers: SourceTransfers,
     epochs: EpochTracker,
     member_policy: MemberPolicy,
@@ -179,6 +184,7 @@ impl MembershipTracker {
             effects: VecDeque::new(),
             log: StateLog::new(&persistent_state),
             start: Start::new(nonce),
+            cold_start: ColdStart::new(&persistent_state),
             transfers: SourceTransfers::new(persistent_state.transferred_epoch),
             epochs: EpochTracker::new(&persistent_state.epochs),
             member_policy: MemberPolicy::default(),
@@ -261,6 +267,7 @@ impl MembershipTracker {
     }
 
     fn merge_incarnations(&mut self, incarnations: &Incarnations) {
+        self.check_unused_disk(incarnations.0[self.cluster.get_own_index()]);
         let superseded = self.persistent_state.incarnations.merge(incarnations);
         if superseded.is_empty() {
             return;

@@ -1,6 +1,7 @@
 //! What an unfinished start or join waits for, for operators.
 
-use quorate_types::{ExecutorSet, Slot};
+use quorate_rules::{DocumentId, FeePayerAddress};
+use quorate_types::{Address, ExecutorSet, Slot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecoveryWait {
@@ -20,6 +21,16 @@ pub enum RecoveryWait {
     Record { missing: ExecutorSet },
     /// Without a quorum of active peers, a quorum must verify the blocks through `end_slot`.
     Blocks { followed_slot: Slot, end_slot: Slot },
+    /// Without an active peer, this executor must read the blocks through `end_slot`.
+    Landings { followed_slot: Slot, end_slot: Slot },
+    /// The data directories of the quorum `empty`, which includes this executor, are empty.
+    EmptyDisks { empty: ExecutorSet },
+    /// The cluster has served with another disk of this executor, and no peer is active.
+    SupersededDisk,
+    /// The blocks say that the document `id` was applied, and no source has it.
+    AppliedDocument { id: DocumentId },
+    /// The blocks name a fee payer that was not watched when the scan began. The next start watches it.
+    FeePayer { address: FeePayerAddress },
 }
 
 impl RecoveryWait {
@@ -60,6 +71,28 @@ impl RecoveryWait {
             Self::Blocks { followed_slot, end_slot } => format!(
                 "too few peers are active, so a quorum reads the blocks through slot {end_slot}; {} remain here",
                 end_slot.saturating_sub(followed_slot)
+            ),
+            Self::Landings { followed_slot, end_slot } => format!(
+                "no peer is active, so this executor reads the blocks through slot {end_slot}; {} remain",
+                end_slot.saturating_sub(followed_slot)
+            ),
+            Self::EmptyDisks { empty } => format!(
+                "the data directories of {} are empty, or newer than landings of this cluster's fee payers; mount their \
+                 volumes and restart them, or see `quorate recover --help`",
+                join_names(empty)
+            ),
+            Self::SupersededDisk => {
+                "the cluster has served without this data directory, which may lack a refusal; start \
+                                     an executor that has kept its disk, or see `quorate recover --help`"
+                    .to_owned()
+            }
+            Self::AppliedDocument { id } => {
+                format!("cluster document {id} was applied, and every reachable disk is older; run `quorate apply`")
+            }
+            Self::FeePayer { address } => format!(
+                "the cluster has used the fee payer {}, which this executor's files lack; copy them from the cluster \
+                 directory, and restart the executor",
+                Address::new_from_array(address)
             ),
         }
     }

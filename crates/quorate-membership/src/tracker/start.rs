@@ -125,6 +125,7 @@ impl MembershipTracker {
         let lacks_peer =
             !(self.silent | self.cluster.peers.filter(is_stalled)).is_empty() && self.is_discovery_over(now_us);
         self.start.stage == RecoveryStage::Transferring
+            && self.cold_start.end_slot.is_none()
             && (lacks_peer || now_us >= self.start.chosen_us + RECORD_DELAY_US)
     }
 
@@ -147,6 +148,7 @@ impl MembershipTracker {
             RecoveryStage::Completing { sequence } if self.log.is_synced(sequence) => {
                 self.enter_stage(RecoveryStage::Active);
                 self.effects.push_back(Effect::Activate);
+                self.effects.extend(self.create_disk_marker().map(Effect::SendMarker));
             }
             RecoveryStage::Active => self.start.wait = self.advance_join(now_us),
             RecoveryStage::StoringIncarnation { .. } | RecoveryStage::Completing { .. } | RecoveryStage::Superseded => {
@@ -171,8 +173,8 @@ impl MembershipTracker {
         }
         let known = self.persistent_state.incarnations.0[self.cluster.get_own_index()];
         let known = known.max(self.persistent_state.chosen_incarnation);
-        let incarnation =
-            Incarnation { slot: newest_slot.max(known.slot), counter: known.counter + 1, nonce: self.start.nonce };
+        let nonce = self.persistent_state.chosen_incarnation.derive_nonce(self.start.nonce);
+        let incarnation = Incarnation { slot: newest_slot.max(known.slot), counter: known.counter + 1, nonce };
         (self.incarnation, self.start.chosen_us) = (Some(incarnation), now_us);
         self.persistent_state.chosen_incarnation = incarnation;
         let sequence = self.append_persistent_state();
@@ -202,15 +204,25 @@ impl MembershipTracker {
         if transferred.is_some()
             || needs_blocks && has_replies && (active - replied - self.find_failing_peers(now_us)).is_empty()
         {
-            self.start_block_scan();
+            self.start_block_scan(now_us);
         }
+        let empty_disk_wait = self.update_empty_disks(now_us);
         let Some((number, sources)) = transferred else {
+            self.cold_start.end_slot = None;
             self.request_transfers(now_us);
-            return self.start.wait = Some(self.describe_start_wait(now_us, replied));
+            return self.start.wait = Some(match self.describe_start_wait(now_us, replied) {
+                wait @ (RecoveryWait::Record { .. } | RecoveryWait::Blocks { .. }) => empty_disk_wait.unwrap_or(wait),
+                wait => wait,
+            });
         };
+        if let Some(wait) = empty_disk_wait.or(self.find_ledger_wait(now_us, &sources)) {
+            self.request_transfers(now_us);
+            return self.start.wait = Some(wait);
+        }
         if self.decide_start_stop(number, self.is_discovery_over(now_us)) {
             self.start.sources = sources;
             self.persistent_state.is_complete = true;
+            self.forget_unheard_configurations();
             let sequence = self.complete_transfers(number);
             self.enter_stage(RecoveryStage::Completing { sequence });
         }

@@ -27,6 +27,8 @@ impl MembershipTracker {
 
     /// The caller must not send a reply of the phase [`Phase::Starting`].
     pub fn create_catch_up_reply(&self, followed: BlockTime, verified: BlockTime) -> CatchUpReply {
+        let stored = Some(self.persistent_state.coverage).filter(|_| self.has_blocking_marker());
+        let (followed, verified) = stored.map_or((followed, verified), |stored| (stored.followed, stored.verified));
         CatchUpReply {
             incarnations: self.persistent_state.incarnations,
             phase: self.phase,
@@ -60,6 +62,9 @@ impl MembershipTracker {
     /// Reports what the first `outcome_count` outcomes of the store include. They are synced.
     pub fn raise_coverage(&mut self, coverage: Coverage, outcome_count: u64) {
         self.raise_outcome_count(outcome_count);
+        if self.has_blocking_marker() {
+            return;
+        }
         let Coverage { followed, verified, checkpoint, positions } = &mut self.persistent_state.coverage;
         *followed = coverage.followed.max(*followed);
         *verified = coverage.verified.max(*verified);
@@ -68,11 +73,11 @@ impl MembershipTracker {
     }
 
     /// Starts the scanner, once. This executor vouches for the blocks that it skips, so a source must have verified them, or
-    /// a quorum of sources must have followed them.
-    pub(super) fn start_block_scan(&mut self) {
+    /// a quorum of sources must have followed them. Without any disk, a forced recovery reads every block of the cluster.
+    pub(super) fn start_block_scan(&mut self, now_us: u64) {
         let replies =
             Vec::from_iter(self.iter_replies(0).map(|(_, reply)| reply).filter(|reply| reply.phase.has_data()));
-        if self.is_scanning || replies.is_empty() && !self.persistent_state.is_complete {
+        if self.is_scanning || replies.is_empty() && !self.persistent_state.is_complete && !self.is_forced(now_us) {
             return;
         }
         let mut followed_blocks = Vec::from_iter(replies.iter().map(|reply| reply.followed));
@@ -81,6 +86,7 @@ impl MembershipTracker {
         let verified_blocks = replies.iter().map(|reply| reply.verified).chain(quorum_block);
         let followed = verified_blocks.fold(self.persistent_state.coverage.followed, BlockTime::max);
         self.is_scanning = true;
+        self.select_scanned_fee_payers(followed.slot);
         self.effects.push_back(Effect::StartBlockScan { followed });
     }
 }

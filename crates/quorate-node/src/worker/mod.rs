@@ -318,7 +318,12 @@ impl<D: Driver> ShardWorker<D> {
             ShardInput::Lookup { key, stored } => self.shard.handle_lookup(key, stored.map(|outcome| *outcome)),
             ShardInput::Builds(builds) => self.shard.handle_builds(builds),
             ShardInput::NewSlot => self.shard.handle_new_slot(),
-            ShardInput::Landings { block, landings } => self.shard.handle_landings(block, &landings),
+            ShardInput::Landings { block, landings } => {
+                if !self.node.is_ready() && landings.iter().any(|landing| !self.shard.has_intent(landing.key)) {
+                    self.node.driver.send_to_router(&mut vec![RouterInput::UnknownLanding]);
+                }
+                self.shard.handle_landings(block, &landings);
+            }
             ShardInput::Block(block) => self.shard.handle_block(block),
             ShardInput::Restore(unfinished) => self.shard.restore_intent(&unfinished),
             ShardInput::Flush(reply) => self.reply_to_task(reply, |_| ()),

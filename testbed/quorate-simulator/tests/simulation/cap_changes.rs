@@ -55,6 +55,8 @@ fn lose_disks_with_the_landings(removes_others: bool, create_loss: fn(&mut World
         // The loss outlives the processes that were overridden.
         [C, D, E].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
     }
+    // Three empty disks do not start at once.
+    await_activation(&mut world, C);
     outages[..C].iter().for_each(|&fault| world.undo_fault(fault));
     ALL.into_iter().for_each(|index| await_activation(&mut world, index));
     world.set_stopped(to_set(&ALL), false);

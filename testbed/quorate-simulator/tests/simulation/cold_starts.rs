@@ -1,5 +1,7 @@
 //! Which disks start a cluster, and what a waiting recovery costs.
 
+mod missing_volumes;
+
 use quorate_membership::RecoveryWait;
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Trigger, World};
 use quorate_types::{ExecutorIndex, ExecutorSet, Outcome};
@@ -31,8 +33,9 @@ fn start_without_the_data_volume_leaves_the_disk_intact() {
         let outage = kill_executors(&mut world, &ALL);
         let disks: Vec<_> = (0..unmounted_count).map(|index| world.unmount_disk(index)).collect();
         world.undo_fault(outage);
-        world.run_for(2 * SECOND);
-        assert_eq!(world.find_active_executors().len(), if unmounted_count == 2 { 5 } else { 0 });
+        world.run_for(TIMEOUT_US);
+        let expected = if unmounted_count == 2 { &ALL } else { &ALL[unmounted_count..] };
+        assert_eq!(world.find_active_executors(), to_set(expected));
         let outage = kill_executors(&mut world, &ALL);
         disks.into_iter().for_each(|disk| world.mount_disk(disk));
         kill_executors(&mut world, &[D, E]);
@@ -51,11 +54,15 @@ fn damage_to_the_start_of_three_logs_needs_every_executor() {
 }
 
 #[test]
-fn three_empty_disks_start_from_a_synced_one() {
+fn three_empty_disks_start_from_a_synced_one_only_with_an_override() {
     let (mut world, outcome) = start_world_with_landing();
     let outage = kill_executors(&mut world, &ALL);
     [A, B, C].into_iter().for_each(|index| _ = world.unmount_disk(index));
     world.undo_fault(outage);
+    world.run_for(TIMEOUT_US);
+    assert_eq!(get_wait(&world, A), Some(RecoveryWait::EmptyDisks { empty: to_set(&[A, B, C]) }));
+    assert!(crate::epochs::force_recovery(&mut world, to_set(&ALL)));
+    world.set_stopped(to_set(&ALL), false);
     check_service(&mut world, &ALL, outcome);
 }
 

@@ -7,8 +7,9 @@ use quorate_wire::Condition;
 
 use crate::fixture::*;
 
+/// Counts the epoch records. A marker's memo starts with another version.
 fn count_records(world: &World) -> usize {
-    world.get_history().ledger.records.len()
+    world.get_history().ledger.records.iter().filter(|landed| landed.record.memo[0] == 1).count()
 }
 
 /// Returns how long `index` takes to become active.

@@ -196,6 +196,9 @@ fn recover_through_exits(world: &mut World, expected: &[ExecutorIndex]) {
         );
         exited.extend(ALL.into_iter().filter(|&index| world.find_tracker(index).is_none()));
         world.restart_exited_executors();
+        if world.find_tracker(A).is_some() && matches!(get_wait(world, A), Some(RecoveryWait::EmptyDisks { .. })) {
+            world.force_recovery(to_set(&ALL));
+        }
     }
     exited.sort_unstable();
     assert_eq!(exited, expected);
@@ -214,7 +217,8 @@ fn executor_with_a_gap_keeps_running_while_a_silent_peer_may_have_the_checkpoint
     assert_eq!(world.find_executors_with_gap(), to_set(&[A]));
 }
 
-/// Only C and E have data. The disk of D has been down from the start, so its loss takes no outcome.
+/// Only C and E have data. The disk of D has been down from the start, so its loss takes no outcome. The operator
+/// forces the start of the three others.
 #[test]
 fn cluster_recovers_from_a_lost_checkpoint_beside_three_empty_disks() {
     let mut world = lose_checkpoint_of_gap();
