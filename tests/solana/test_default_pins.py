@@ -55,6 +55,17 @@ def test_pin_of_instructions_is_at_least_the_confirmed_height(cluster: Cluster) 
         assert cluster.count_answer(outcome.get("reason"), started_s) or outcome["pinned_slot"] > height, outcome
 
 
+def test_dry_run_sees_the_confirmed_change_that_triggered_it(
+    cluster: Cluster, funder: Keypair, watched_account: Pubkey
+) -> None:
+    for index in range(10):
+        target = cluster.node.get_balance(watched_account) + STEP_LAMPORTS
+        cluster.node.run_transaction([build_transfer(funder.pubkey(), watched_account, STEP_LAMPORTS)], [funder], 0.005)
+        action = build_top_up(watched_account, target)
+        answer = cluster.submit_intent(action, index=index % len(cluster.executors), dry_run=True)
+        assert answer.get("reason") == "strategy_declined", answer
+
+
 @pytest.mark.parametrize("trail_ms", [0, 400])
 def test_strategy_sees_a_landing_that_another_executor_has_answered(
     cluster: Cluster, watched_account: Pubkey, trail_ms: int

@@ -73,7 +73,7 @@ pub(crate) struct RequestValidator<'a> {
 impl RequestValidator<'_> {
     /// Applies every check that depends on the token, the configuration, the time or the slots to an intent that has passed
     /// [`validate_form`]. An earlier copy may have passed them, so the caller must read the id before it gives an error.
-    pub fn validate_intent(&self, intent: &Intent, caller: &Caller) -> Result<Request, ApiError> {
+    pub fn validate_intent(&self, intent: &Intent, names_pin: bool, caller: &Caller) -> Result<Request, ApiError> {
         let (token, priority) = (caller.usage.token_id, caller.resolve_priority(intent.priority)?);
         let body = match self.actions.validate_request(&intent.action, &intent.options, &intent.intent_id, token) {
             // An expired request is refused without a build. A 503 would leave a client's earlier copy in doubt.
@@ -90,7 +90,9 @@ impl RequestValidator<'_> {
         let pinned_slot = intent.pinned_slot.or(bound_slot).unwrap_or(self.state.pin_slot);
         self.check_pin_lead("pinned_slot", pinned_slot)?;
         let key = if intent.is_dry_run {
-            let parameters = [triggered_at_ms, pinned_slot, intent.window_ms.into(), token.0.get().into()];
+            // The engine may raise a default pin, so such a dry run must not share the result of another.
+            let pin = if names_pin || bound_slot.is_some() { pinned_slot } else { rand::random() };
+            let parameters = [triggered_at_ms, pin, intent.window_ms.into(), token.0.get().into()];
             IntentKey::from_dry_run(&intent.intent_id, parameters, &body)
         } else {
             IntentKey::from_intent_id(&intent.intent_id)

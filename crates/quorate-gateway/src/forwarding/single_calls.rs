@@ -28,7 +28,7 @@ impl Forwarder {
     ) -> Result<CallResult, ApiError> {
         let has_default_pin = intent.pinned_slot.is_none() && parse_intent_id(&intent.intent_id)?.is_none();
         let min_pin_slot = Some(self.landing_slot.load(Relaxed)).filter(|&slot| slot > 0);
-        let min_pin_slot = min_pin_slot.filter(|_| has_default_pin && !intent.is_dry_run);
+        let min_pin_slot = min_pin_slot.filter(|_| has_default_pin);
         let result = match self.find_other_owner(IntentKey::from_intent_id(&intent.intent_id)) {
             None => service.submit_own_intent(caller, intent, min_pin_slot, wait).await,
             Some(group) => {

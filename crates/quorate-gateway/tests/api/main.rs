@@ -5,6 +5,7 @@ mod backups;
 mod bad_input;
 mod bodies;
 mod changed_state;
+mod dry_runs;
 mod fixture;
 mod forwarding;
 mod grpc;
