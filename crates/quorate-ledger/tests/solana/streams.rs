@@ -429,6 +429,22 @@ fn previous_rules_serve_until_the_new_ones_have_their_snapshot() {
 }
 
 #[test]
+fn change_of_the_rules_is_a_problem_until_the_newest_state_has_the_new_accounts() {
+    let mut fixture = StreamFixture::start(vec![WatchRule { owner: OTHER_OWNER, filters: Vec::new() }], 10_000);
+    fixture.wait_for_accounts();
+    fixture.node.connection.set_watch_rules(&[create_tag_rule()]);
+    // The previous rules have each block before the new ones, which first convert their snapshot.
+    loop {
+        fixture.add_block();
+        let window = fixture.read_window(|window| window.find_incomplete_slots().is_newest_complete());
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        if fixture.node.connection.find_problem().is_none() {
+            return assert_eq!(read_lamports(&window, 0), Ok(100));
+        }
+    }
+}
+
+#[test]
 fn rules_without_a_server_are_a_problem_and_make_no_account_readable() {
     let fixture = Fixture::start();
     fixture.connection.set_watch_rules(&[create_tag_rule()]);

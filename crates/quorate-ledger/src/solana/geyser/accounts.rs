@@ -40,6 +40,8 @@ pub(in crate::solana) struct RecentAccounts {
     /// The generation whose follower adds to `blocks`. It is replaced only once the next has its snapshot.
     published_generation: u64,
     blocks: VecDeque<(BlockHeader, StreamedAccounts)>,
+    /// The states through this height may keep the accounts of an earlier generation.
+    replaced_height: Slot,
     /// The last error of the newest follower, until it publishes a block.
     error: Option<String>,
 }
@@ -102,7 +104,9 @@ impl AccountStream {
             Some("ledger.watch needs ledger.geyser_url in this executor's file".into())
         } else if recent.error.is_some() {
             recent.error.clone()
-        } else if recent.published_generation != recent.generation {
+        } else if recent.published_generation != recent.generation
+            || bank.is_some_and(|bank| bank.position.height <= recent.replaced_height)
+        {
             Some("the accounts of ledger.watch are being read".into())
         } else {
             let message = format!("the account stream has none of the node's last {MAX_LAG_BLOCKS} blocks");
@@ -206,6 +210,7 @@ impl Follower {
                     tracing::info!("the account stream has resumed");
                 }
                 if std::mem::replace(&mut recent.published_generation, self.generation) != self.generation {
+                    recent.replaced_height = recent.blocks.back().map_or(0, |(header, _)| header.position.height);
                     recent.blocks.clear();
                 }
             }
