@@ -4,18 +4,23 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use quorate_transaction::ParsedTransaction;
+use quorate_transaction::{ParsedTransaction, parse_transaction};
+use quorate_types::Slot;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::SolanaSettings;
+use super::other_groups::{OtherLandings, read_transaction};
 use super::pool::NodePool;
 use super::rate_limiter::Priority;
 use crate::OwnPrice;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A poll waits this long for the transactions of other groups.
+const MAX_READ_DURATION: Duration = Duration::from_secs(1);
 /// This spans a transaction's lifetime and the 150 blocks of a reply, also with 400 ms slots.
 const OWN_PRICE_DURATION: Duration = Duration::from_secs(90);
 /// A peer supplies the price after this long without a node's reply.
@@ -34,6 +39,7 @@ const MAX_LISTED_PRICE_COUNT: usize = 1024;
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct FeeJson {
+    slot: Slot,
     prioritization_fee: u64,
 }
 
@@ -47,6 +53,7 @@ pub(super) struct MarketPrice {
     last_poll: Mutex<Option<(Vec<u64>, Instant)>>,
     /// When the cluster last sent a transaction for which a node reports each price. `None`: there is no market price.
     own_prices: Option<Mutex<HashMap<u64, Instant>>>,
+    pub other_landings: Mutex<OtherLandings>,
 }
 
 impl MarketPrice {
@@ -59,12 +66,14 @@ impl MarketPrice {
             percentile,
             last_poll: Mutex::default(),
             own_prices: (percentile > 0).then(Mutex::default),
+            other_landings: Mutex::default(),
         });
         let addresses: Vec<_> = settings.price_accounts.iter().map(ToString::to_string).collect();
         let (call, published) = (("getRecentPrioritizationFees", json!([addresses])), Arc::clone(&market));
         tokio::spawn(async move {
             while let Some(own_prices) = &published.own_prices {
                 if let Ok(fees) = pool.call_method::<Vec<FeeJson>>(call.clone(), Priority::Bulk).await {
+                    let _ = tokio::time::timeout(MAX_READ_DURATION, published.read_other_prices(&pool, &fees)).await;
                     let prices = fees.iter().map(|fee| fee.prioritization_fee).collect();
                     *published.last_poll.lock() = Some((prices, Instant::now()));
                     published.update_price(&own_prices.lock());
@@ -75,6 +84,20 @@ impl MarketPrice {
             }
         });
         market
+    }
+
+    /// Records the transactions of other groups that may explain one of `fees`.
+    async fn read_other_prices(&self, pool: &NodePool, fees: &[FeeJson]) {
+        let Some(own_prices) = self.own_prices.as_ref().map(|prices| prices.lock().clone()) else { return };
+        let prices = fees.iter().map(|fee| (fee.slot, fee.prioritization_fee));
+        let prices =
+            prices.filter(|(_, price)| *price > self.min_price && !own_prices.contains_key(price)).collect_vec();
+        let signatures = self.other_landings.lock().take_signatures(&prices);
+        let read_price = async |signature| {
+            let bytes = read_transaction(pool, signature).await.unwrap_or_default();
+            parse_transaction(&bytes).iter().for_each(|transaction| self.record_transaction(transaction));
+        };
+        join_all(signatures.into_iter().map(read_price)).await;
     }
 
     /// Returns at least the configured price.
@@ -130,7 +153,7 @@ impl MarketPrice {
         self.update_price(&own_prices);
     }
 
-    /// Records a transaction that this executor sends. A node reports its price, or else the one that follows from its fee
+    /// Records a transaction of the cluster. A node reports its price, or else the one that follows from its fee
     /// in whole lamports.
     pub fn record_transaction(&self, transaction: &ParsedTransaction<'_>) {
         let (Some(own_prices), Ok(budget)) = (&self.own_prices, transaction.parse_compute_budget()) else { return };

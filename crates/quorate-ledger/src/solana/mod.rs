@@ -14,6 +14,7 @@ mod geyser;
 mod http_defaults;
 mod leaders;
 mod market_price;
+mod other_groups;
 mod pool;
 mod quic;
 mod rate_limiter;

@@ -14,7 +14,7 @@ use super::rate_limiter::RateLimiter;
 use super::rpc::create_error;
 use super::simulation::simulate_transaction;
 use super::{SolanaConnection, TableCache, TipReading};
-use crate::{Block, LedgerError, Subscription};
+use crate::{Block, BlockEntry, LedgerError, Subscription};
 
 const MAX_BALANCE_AGE_SLOTS: Slot = 16;
 /// The longest interval between polls, and two round trips that just succeed.
@@ -156,6 +156,11 @@ impl SolanaConnection {
     /// Returns whether [`Self::add_own_prices`] could lower the market price.
     pub fn needs_own_prices(&self) -> bool {
         self.market_price.get_price() > self.settings.compute_unit_price
+    }
+
+    /// Takes a recent landing of another group of the cluster, whose price the market price then ignores.
+    pub fn add_other_landing(&self, entry: &BlockEntry) {
+        self.market_price.other_landings.lock().add_entry(entry);
     }
 
     /// Takes the [`Self::list_own_prices`] of another connection of the cluster.

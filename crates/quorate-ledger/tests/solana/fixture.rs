@@ -167,7 +167,9 @@ impl Chain {
             "getLatestBlockhash" => add_context(
                 json!({"blockhash": self.get_hash(tip).to_string(), "lastValidBlockHeight": reported_height + 150}),
             ),
-            "getRecentPrioritizationFees" => self.fees.iter().map(|fee| json!({"prioritizationFee": fee})).collect(),
+            "getRecentPrioritizationFees" => {
+                (0..).zip(&self.fees).map(|(slot, fee)| json!({"slot": slot, "prioritizationFee": fee})).collect()
+            }
             "getMultipleAccounts" => {
                 let addresses = parameters[0].as_array().unwrap().iter();
                 assert!(addresses.len() <= 100, "a node reads at most 100 accounts in a call");

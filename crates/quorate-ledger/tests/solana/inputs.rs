@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use itertools::Itertools;
-use quorate_ledger::{Balance, ChainFeed, OwnPrice, TableCache};
+use quorate_ledger::{Balance, BlockEntry, ChainFeed, OwnPrice, TableCache};
 use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, LOOKUP_TABLE_PROGRAM};
 use quorate_transaction::{Account, Address, TableSource, encode_lookup_table};
-use quorate_types::{IntentKey, Slot};
+use quorate_types::{Execution, IntentKey, Signature, Slot};
 
 use crate::fixture::*;
 use crate::sending::{create_transaction, offer_copy};
@@ -127,6 +129,22 @@ fn market_price_is_not_sustained_by_the_clusters_own_transactions() {
         fixture.chain.lock().fees = vec![reported_price, reported_price, reported_price, other_price];
         wait_until(|| fixture.connection.get_market_price() == other_price);
     }
+}
+
+#[test]
+fn one_transaction_of_another_group_keeps_its_price_out_of_the_market_price() {
+    let fixture = Fixture::start_with_chain(|chain| chain.fees = vec![4_000_000, 4_000_000, 4_000_000, 64]);
+    wait_until(|| fixture.connection.get_market_price() > 4_000_000);
+    let text = BASE64_STANDARD.encode(create_priced_transaction(1, 200_000, 4_000_000));
+    let reply = serde_json::json!({"result": {"transaction": [text, "base64"]}});
+    fixture.chain.lock().scripted_replies = vec![("getTransaction", reply); 3].into();
+    for solana_slot in 0..3 {
+        let execution = Execution { error: None, fee_lamports: Some(805_000), solana_slot: Some(solana_slot) };
+        let entry = BlockEntry { signature: Signature([1; 64]), fee_payer: WATCHED, intent_key: None, execution };
+        fixture.connection.add_other_landing(&entry);
+    }
+    wait_until(|| fixture.connection.get_market_price() == 64);
+    assert_eq!(fixture.chain.lock().scripted_replies.len(), 2);
 }
 
 fn create_priced_transaction(signature_byte: u8, limit: u32, price: u64) -> Vec<u8> {

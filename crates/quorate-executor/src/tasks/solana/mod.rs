@@ -21,6 +21,9 @@ impl Tasks {
         self.spawn("peer-prices", Placement::Any, |tasks| tasks.copy_peer_prices());
         self.spawn("own-price-copy", Placement::Any, |tasks| tasks.copy_own_prices());
         self.spawn("own-price-store", Placement::Any, |tasks| tasks.store_own_prices());
+        if !self.config.ownership.owns_all_keys() {
+            self.spawn("other-groups", Placement::Any, |tasks| tasks.pass_other_landings());
+        }
     }
 
     fn find_solana(&self) -> io::Result<&SolanaConnection> {

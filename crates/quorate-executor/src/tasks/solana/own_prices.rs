@@ -1,7 +1,7 @@
 //! Tells the ledger connection which prices the cluster has paid in transactions that this process has not sent.
 //!
 //! The connection would take those for the market's. The peers know them after a restart, a pause or a partition, and a
-//! file keeps them through a restart of all executors.
+//! file keeps them through a restart of all executors. Those of other groups are in the blocks.
 
 use std::collections::HashMap;
 use std::io;
@@ -36,6 +36,22 @@ impl Tasks {
                 if next_copy_times.get(&peer).is_none_or(|&time| Instant::now() >= time) {
                     let result = self.fetch_own_prices(peer).map(|prices| connection.add_own_prices(&prices));
                     next_copy_times.insert(peer, Instant::now() + result.map_or(RETRY_DELAY, |()| COPY_INTERVAL));
+                }
+            }
+        }
+    }
+
+    pub(super) fn pass_other_landings(&self) -> ! {
+        let (connection, ownership) = (self.get_solana(), &self.config.ownership);
+        loop {
+            for block in connection.subscribe_confirmed_blocks().messages.flatten() {
+                let fee_payers = self.node.get_fee_payers();
+                for entry in &block.transactions {
+                    if entry.intent_key.is_some_and(|key| !ownership.owns_key(key))
+                        && fee_payers.watched.contains(entry.fee_payer.as_array())
+                    {
+                        connection.add_other_landing(entry);
+                    }
                 }
             }
         }
