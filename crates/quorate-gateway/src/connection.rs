@@ -45,6 +45,10 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_SEND_BUFFER_BYTES: usize = 64 << 10;
 /// The memory of a decoded header besides its name and value.
 const HEADER_OVERHEAD_BYTES: usize = 96;
+/// A connection without an intent stream reads this much in one poll, and less without a token. HTTP/2 decodes all that it
+/// can read before the first request is admitted, and a thousand requests fit in 13 KB.
+const READ_BUDGET_BYTES: usize = 2 << 10;
+const UNADMITTED_READ_BUDGET_BYTES: usize = 512;
 const EXHAUSTED_MESSAGE: &str = "a request has no permit";
 const GRPC_PATH_PREFIX: &str = "/quorate.v1.Executor/";
 const HEALTH_PATH_PREFIX: &str = "/grpc.health.v1.Health/";
@@ -208,6 +212,8 @@ impl ConnectionHandler {
             if needs_shutdown.swap(false, Relaxed) {
                 connection.as_mut().graceful_shutdown();
             }
+            let is_unadmitted = account.lock().is_unadmitted();
+            meter.lock().set_read_budget(if is_unadmitted { UNADMITTED_READ_BUDGET_BYTES } else { READ_BUDGET_BYTES });
             let (poll, new_tasks) = (connection.as_mut().poll(context), tasks.take_tasks());
             if account.lock().is_exhausted {
                 self.service.metrics.refused_connection_count.inc();

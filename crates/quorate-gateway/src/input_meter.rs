@@ -33,9 +33,16 @@ pub(crate) struct InputMeter {
     blocked_reader: Option<(Waker, Pin<Box<Sleep>>)>,
     /// The socket has not taken the last write, so HTTP/2 queues further responses.
     pub is_write_blocked: bool,
+    /// The bytes that the connection may still read before it yields to the others.
+    read_budget: Option<usize>,
 }
 
 impl InputMeter {
+    /// It does not apply beside an intent stream, whose task yields by itself.
+    pub fn set_read_budget(&mut self, byte_count: usize) {
+        self.read_budget = self.callers.is_empty().then_some(byte_count);
+    }
+
     fn poll_room(&mut self, context: &mut Context<'_>) -> Poll<()> {
         if let (SMALL_BUFFER_BYTES.., None, Some(caller)) = (self.buffered_bytes, &self.permit, self.callers.first()) {
             self.permit = caller.acquire_permit(Resource::LargeInputBuffer).ok();
@@ -70,11 +77,24 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         let Self { socket, meter } = self.get_mut();
         let (mut meter, filled_bytes) = (meter.lock(), buffer.filled().len());
         ready!(meter.poll_room(context));
-        let result = ready!(Pin::new(socket).poll_read(context, buffer));
+        match &mut meter.read_budget {
+            None => ready!(Pin::new(socket).poll_read(context, buffer))?,
+            Some(0) => {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            Some(budget) => {
+                let mut part = ReadBuf::new(buffer.initialize_unfilled_to(buffer.remaining().min(*budget)));
+                ready!(Pin::new(socket).poll_read(context, &mut part))?;
+                let byte_count = part.filled().len();
+                buffer.advance(byte_count);
+                *budget -= byte_count;
+            }
+        }
         if !meter.callers.is_empty() {
             meter.buffered_bytes += buffer.filled().len() - filled_bytes;
         }
-        Poll::Ready(result)
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A call outside a stream: how long it waits, and what it has at the end.
 
 use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use quorate_api::proto::{IntentAnswer, Provisional};
@@ -77,15 +78,16 @@ impl Service {
                 None => self.submit_own_intent(caller, intent, None, wait).await,
             }
         };
-        self.run_call(caller, Scope::Submit, call).await
+        self.run_call(caller, Scope::Submit, pin!(call)).await
     }
 
     /// Ends `call` when `caller` loses `scope`. Only a read then gets an error, because another call may have had an effect.
+    /// `call` is pinned so that the futures of a waiting request hold its state once.
     async fn run_call(
         &self,
         caller: &Caller,
         scope: Scope,
-        call: impl Future<Output = Result<CallResult, ApiError>>,
+        call: Pin<&mut impl Future<Output = Result<CallResult, ApiError>>>,
     ) -> Result<CallResult, ApiError> {
         self.tokens.run_until_revocation(caller, scope, call).await.unwrap_or_else(|error| {
             let status = IntentStatus::Pending { reason: PendingReason::InProgress.to_code().into() };
@@ -128,7 +130,7 @@ impl Service {
                 None => self.call_by_own_id(caller, operation, intent_id, wait).await,
             }
         };
-        self.run_call(caller, operation.get_scope(), call).await
+        self.run_call(caller, operation.get_scope(), pin!(call)).await
     }
 
     pub async fn call_by_own_id(
