@@ -6,7 +6,7 @@ use quorate_recovery::{LandingDigest, merge_outcomes, read_repaired_outcome};
 use quorate_rules::FeePayerAddress;
 use quorate_types::{BlockTime, Execution, FeePayerId, IntentKey, Signature};
 use quorate_voting::{Event, PREFETCH_BATCH_COUNT};
-use quorate_wire::Landing;
+use quorate_wire::{Damaged, Landing};
 
 use crate::{Driver, Node, RouterInput, ShardBatches, ShardInput};
 
@@ -53,14 +53,17 @@ impl<D: Driver> Node<D> {
         let fee_payers = self.get_fee_payers();
         let is_inherited =
             |entry: &BlockEntry| fee_payers.watched.contains(&entry.fee_payer) && self.has_inherited_damage(entry.key);
-        for entry in entries.filter(is_inherited) {
-            self.store_inherited_landing(block, entry.to_landing()).await;
-        }
+        self.store_quarantined_landings(block, entries.filter(is_inherited).map(BlockEntry::to_landing).collect())
+            .await;
     }
 
-    async fn store_inherited_landing(&self, block: BlockTime, landing: Landing) {
-        // An error only leaves the record provisional, and the audit then completes it.
-        _ = merge_outcomes(self, self.cluster.get_own_index(), vec![landing.to_outcome(block)]).await;
+    /// A shard would wait for a repair, which needs a peer that has stored the landing.
+    async fn store_quarantined_landings(&self, block: BlockTime, landings: Vec<Landing>) {
+        if !landings.is_empty() {
+            let outcomes = landings.iter().map(|landing| landing.to_outcome(block)).collect();
+            // An error only leaves a record provisional, and the audit then completes it.
+            _ = merge_outcomes(self, self.cluster.get_own_index(), outcomes).await;
+        }
     }
 
     /// Returns whether any landing had no outcome yet, and the digest of all.
@@ -78,7 +81,7 @@ impl<D: Driver> Node<D> {
         let fee_payers = self.get_fee_payers();
         let entries = entries.filter(|entry| self.cluster.ownership.owns_key(entry.key));
         let mut entries = entries.filter(|entry| fee_payers.watched.contains(&entry.fee_payer)).peekable();
-        let mut batch = Vec::new();
+        let (mut batch, mut quarantined, mut repair_deadline_us) = (Vec::new(), Vec::new(), None);
         while entries.peek().is_some() {
             batch.clear();
             batch.extend(entries.by_ref().take(LANDING_CHUNK_COUNT).map(BlockEntry::to_landing));
@@ -89,19 +92,18 @@ impl<D: Driver> Node<D> {
                     self.driver
                         .prefetch_outcomes(batch[index..].iter().take(PREFETCH_BATCH_COUNT).map(|next| next.key));
                 }
-                match read_repaired_outcome(&self.driver, landing.key).await {
-                    // A shard would wait for a repair, although the block shows what the damaged record was.
-                    None if self.has_inherited_damage(landing.key) => {
-                        self.store_inherited_landing(block, *landing).await
-                    }
-                    None => unknown.push(landing.key.to_prefix(), *landing),
-                    Some(outcome) if outcome.get_signature() == Some(&landing.signature) => {}
-                    Some(_) => {
+                match read_repaired_outcome(&self.driver, landing.key, &mut repair_deadline_us).await {
+                    Err(Damaged) => quarantined.push(*landing),
+                    Ok(None) if self.has_inherited_damage(landing.key) => quarantined.push(*landing),
+                    Ok(None) => unknown.push(landing.key.to_prefix(), *landing),
+                    Ok(Some(outcome)) if outcome.get_signature() == Some(&landing.signature) => {}
+                    Ok(Some(_)) => {
                         self.driver.send_to_router(&mut vec![RouterInput::Event(landing.key, Event::Contradiction)])
                     }
                 }
             }
         }
+        self.store_quarantined_landings(block, quarantined).await;
         let has_unknown = unknown.iter_mut().any(|(_, landings)| !landings.is_empty());
         if has_unknown && !self.try_import_landings(block, &mut unknown).await {
             self.pass_landings(block, &mut unknown).await;

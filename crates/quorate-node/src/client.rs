@@ -142,7 +142,7 @@ impl<D: Driver> Node<D> {
             Err(Rejection::OtherGroup)
         } else if !self.is_ready() {
             Err(Rejection::Recovering)
-        } else if self.driver.is_quarantined(key) {
+        } else if self.driver.is_quarantined(key) && !self.recovery.has_intact_record(key) {
             self.recovery.request_repair(key);
             Err(Rejection::Damaged)
         } else if load.get_live_count() > self.get_max_live_count_per_shard() {

@@ -9,7 +9,7 @@ use quorate_rules::Incarnation;
 use quorate_types::{BlockTime, ExecutorIndex, IntentKey, Outcome, Slot};
 use quorate_wire::{CatchUpReply, CatchUpRequest, Cluster, Damaged, Message, SpendingCopy, UnfinishedIntent, View};
 
-use crate::{Driver, Node, RouterInput, ShardInput};
+use crate::{Driver, Node, RouterInput, ShardBatches, ShardInput};
 
 impl<D: Driver> Node<D> {
     /// Carries out a [`Task::FetchState`](crate::Task::FetchState). It passes the result to the router, which tries again
@@ -70,6 +70,19 @@ impl<D: Driver> Node<D> {
         }
         let shard_index = key.to_prefix().to_shard_index(self.settings.shard_count);
         self.driver.send_to_shard(shard_index, &mut vec![ShardInput::Lookup { key, stored: stored.map(Box::new) }]);
+    }
+
+    fn create_outcome_messages(
+        &self,
+        sender: ExecutorIndex,
+        outcomes: Vec<Outcome>,
+    ) -> ShardBatches<ShardInput<D::Waiter>> {
+        let mut batches = self.create_shard_batches();
+        for outcome in outcomes {
+            let message = Message::Outcome { outcome: Box::new(outcome), is_synced: false, is_ingress: false };
+            batches.push(message.get_prefix(), ShardInput::Message { sender, message });
+        }
+        batches
     }
 
     /// Runs `call` on the router's thread, and returns its result once the tracker's effects have been carried out.
@@ -186,12 +199,13 @@ impl<D: Driver> ShardLink for Node<D> {
     }
 
     fn pass_outcomes(&self, sender: ExecutorIndex, outcomes: Vec<Outcome>) {
-        let mut batches = self.create_shard_batches();
-        for outcome in outcomes {
-            let message = Message::Outcome { outcome: Box::new(outcome), is_synced: false, is_ingress: false };
-            batches.push(message.get_prefix(), ShardInput::Message { sender, message });
-        }
-        self.send_to_shards(&mut batches);
+        self.send_to_shards(&mut self.create_outcome_messages(sender, outcomes));
+    }
+
+    async fn deliver_outcomes(&self, outcomes: Vec<Outcome>) {
+        let mut batches = self.create_outcome_messages(self.cluster.get_own_index(), outcomes);
+        batches.iter_mut().for_each(|(shard_index, batch)| self.driver.send_to_shard(shard_index, batch));
+        self.query_shards(ShardInput::Flush).await;
     }
 
     fn pass_block(&self, block: BlockTime) {

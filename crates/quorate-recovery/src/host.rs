@@ -80,6 +80,9 @@ pub trait ShardLink {
     /// Passes the result of a deferred look-up to its shard.
     fn complete_lookup(&self, key: IntentKey, stored: Result<Option<Outcome>, Damaged>);
 
+    /// Passes `outcomes` as this executor's own messages, whatever the queues' lengths, and returns once the shards have taken them.
+    fn deliver_outcomes(&self, outcomes: Vec<Outcome>) -> impl Future<Output = ()>;
+
     fn export_spending_state(&self) -> impl Future<Output = SpendingCopy>;
 
     fn import_spending_state(&self, peer: ExecutorIndex, is_peer_active: bool, state: SpendingCopy);

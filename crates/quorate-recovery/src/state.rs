@@ -1,5 +1,7 @@
 //! The state that the tasks of this crate share.
 
+mod damage_sources;
+
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 
@@ -7,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use quorate_types::{IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
 use quorate_wire::{InheritedDamage, StorePosition};
 
+use self::damage_sources::DamageSources;
 use crate::claims::Claims;
 use crate::logged_requests::LoggedRequests;
 use crate::{BlockProgress, HistoryGap, HistoryTransfer, Replay};
@@ -18,6 +21,10 @@ pub struct RecoveryState {
     pub blocks: Mutex<BlockProgress>,
     /// The key hashes for which the store's lack of an outcome proves nothing. Only the membership tracker writes it.
     pub inherited_damage: RwLock<InheritedDamage>,
+    /// Its lock is held across each change of `inherited_damage`.
+    pub(crate) damage_sources: async_lock::Mutex<DamageSources>,
+    /// Keys that had an intact record in the repair's last round on their quarantined hash.
+    pub(crate) intact_keys: RwLock<BTreeSet<IntentKey>>,
     /// The keys of the deferred look-ups that have met a damaged record.
     pub blocked_lookups: Mutex<Vec<IntentKey>>,
     /// The keys of the damaged records that a call or a look-up has needed since the repair's last round.
@@ -26,8 +33,6 @@ pub struct RecoveryState {
     pub(crate) is_import_allowed: async_lock::RwLock<bool>,
     /// It is empty after the activation.
     logged_requests: Mutex<LoggedRequests>,
-    /// The log's outcomes at the start, which the repair takes. The store's records of them may be damaged.
-    pub(crate) logged_outcomes: Mutex<Vec<Outcome>>,
     /// The provisional landings that the start has copied. Another source may have their requests.
     pub(crate) provisional_keys: Mutex<BTreeSet<IntentKey>>,
     /// The provisional landings that a repair has stored, under sequence numbers that the audit may have passed.
@@ -53,11 +58,12 @@ impl RecoveryState {
         Self {
             blocks: Mutex::new(BlockProgress::new(replay.persistent_state.coverage)),
             inherited_damage: RwLock::new(replay.persistent_state.inherited_damage.clone()),
+            damage_sources: async_lock::Mutex::default(),
+            intact_keys: RwLock::default(),
             blocked_lookups: Mutex::default(),
             requested_keys: Mutex::default(),
             is_import_allowed: async_lock::RwLock::new(true),
             logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished)),
-            logged_outcomes: Mutex::new(replay.outcomes.clone()),
             provisional_keys: Mutex::default(),
             repaired_keys: Mutex::default(),
             undecided_landing_count: AtomicUsize::default(),
@@ -113,6 +119,11 @@ impl RecoveryState {
         if keys.len() < MAX_REQUESTED_KEY_COUNT {
             keys.insert(key);
         }
+    }
+
+    /// Returns whether the repair has read an intact record of `key`, whose hash is quarantined.
+    pub fn has_intact_record(&self, key: IntentKey) -> bool {
+        self.intact_keys.read().contains(&key)
     }
 
     pub fn has_inherited_hash(&self, compute_hash: impl FnOnce() -> u64) -> bool {

@@ -11,6 +11,8 @@ use crate::account::Account;
 
 /// An account is kept until a landing's period starts this long after its end.
 const ACCOUNT_RETENTION_S: u64 = 60;
+/// Bounds the memory of a start that sums a long history.
+const MAX_CHARGED_COUNT: usize = 1 << 20;
 
 /// One cap in the period of the verified block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +33,8 @@ pub struct UnsummedLandings {
     amounts: BTreeMap<(AccountId, Slot), u64>,
     /// The landings whose charges were unknown.
     pub unknown: BTreeSet<(Slot, IntentKey)>,
+    /// The newest of the landings in `amounts`. A repair can append a recent outcome to the store a second time.
+    charged: BTreeSet<(Slot, IntentKey)>,
 }
 
 impl UnsummedLandings {
@@ -39,7 +43,12 @@ impl UnsummedLandings {
         match (outcome.get_signature(), outcome.details.charge.as_ref().filter(|_| !outcome.is_provisional)) {
             (None, _) => {}
             (Some(_), None) => _ = self.unknown.insert((outcome.slot, outcome.key)),
+            (Some(_), Some(charge))
+                if charge.amounts.is_empty() || !self.charged.insert((outcome.slot, outcome.key)) => {}
             (Some(_), Some(charge)) => {
+                if self.charged.len() > MAX_CHARGED_COUNT {
+                    self.charged.pop_first();
+                }
                 let has_failed = outcome.details.execution.error.is_some();
                 for &(cap, amount) in charge.amounts.iter().filter(|(cap, _)| cap.is_charged(has_failed)) {
                     let id = AccountId { period_start_s: charge.period_start_s, cap };
@@ -59,6 +68,7 @@ impl UnsummedLandings {
     fn discard_through(&mut self, slot: Slot) {
         self.amounts.retain(|&(_, landing_slot), _| landing_slot > slot);
         self.unknown = self.unknown.split_off(&(slot + 1, IntentKey([0; 16])));
+        self.charged = self.charged.split_off(&(slot + 1, IntentKey([0; 16])));
     }
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use common::*;
 use quorate_storage::format::{PAGE_BYTES, RECORD_BYTES, SEGMENT_HEADER_BYTES};
 use quorate_storage::{OutcomeStore, StorageError, StoreOptions, compute_index_hash};
-use quorate_types::Outcome;
+use quorate_types::{HashRecords, Outcome};
 
 const COUNT: u64 = 1100;
 
@@ -57,9 +57,15 @@ fn check_repair(root: &Path, indexes: Range<u64>) {
     wait_until(|| store.list_damaged_hashes(usize::MAX) == hashes);
     assert!((0..COUNT).all(|index| store.is_quarantined(create_outcome(index).key) == indexes.contains(&index)));
     assert_eq!(store.scan(0, usize::MAX).is_err_and(|error| error.is_corrupt()), !damaged.is_empty());
-    assert!(hashes.iter().all(|&hash| store.read_by_hash(hash).unwrap_err().is_corrupt()));
-    assert_eq!(store.import(&damaged).unwrap(), 0);
-    store.repair(&damaged, &[]).unwrap();
+    for (index, &hash) in indexes.clone().zip(&hashes) {
+        assert_eq!(
+            store.read_by_hash(hash).unwrap(),
+            HashRecords { intact: Vec::new(), damaged_sequences: vec![index] }
+        );
+    }
+    let keys = Vec::from_iter(damaged.iter().map(|outcome| outcome.key));
+    assert_eq!(store.list_unknown_keys(keys.clone()).unwrap(), keys);
+    store.repair(&damaged).unwrap();
     assert_eq!(store.find_last_dropped_time_ms(), None);
     assert_eq!(store.count_damaged_records(), 0);
     check_whole_store(&store);
@@ -268,7 +274,8 @@ fn record_that_verifies_under_another_sequence_number_is_quarantined() {
     for outcome in &outcomes {
         assert_eq!(store.read(outcome.key).ok(), (!damaged.contains(outcome)).then_some(Some(outcome.clone())));
     }
-    store.repair(&damaged, &store.list_damaged_hashes(usize::MAX)).unwrap();
+    store.repair(&damaged).unwrap();
+    store.drop_damaged_records(&Vec::from_iter(0..SEGMENT_CAPACITY)).unwrap();
     assert!(scan_outcomes(&store) == Some(outcomes));
 }
 
@@ -290,7 +297,7 @@ fn dropped_record_reads_as_absent_and_the_others_stay() {
     modify_file(&create_store(root.path()).0[0], |bytes| bytes[get_record_offset(9)] ^= 1);
     let (store, key) = (open_store(root.path()).unwrap(), create_outcome(9).key);
     wait_until(|| store.read(key).is_err() && store.is_quarantined(key));
-    store.repair(&[], &[compute_index_hash(key), compute_index_hash(create_outcome(10).key)]).unwrap();
+    store.drop_damaged_records(&[9, 10]).unwrap();
     assert_eq!(store.read(key).unwrap(), None);
     assert_eq!(store.scan(0, usize::MAX).unwrap().outcomes.len() as u64, COUNT - 1);
 }
@@ -302,8 +309,8 @@ fn outcomes_are_found_by_hash_in_memory_and_on_the_disk() {
     insert_outcomes(&store, 0..2 * COUNT);
     wait_until(|| store.get_statistics().table_count == 3);
     for (index, outcome) in (0..3 * COUNT).map(|index| (index, create_outcome(index))) {
-        let expected = Vec::from_iter((index < 2 * COUNT).then_some(outcome.clone()));
-        assert_eq!(store.read_by_hash(compute_index_hash(outcome.key)).unwrap(), expected, "index={index}");
+        let expected = Vec::from_iter((index < 2 * COUNT).then_some((index, outcome.clone())));
+        assert_eq!(store.read_by_hash(compute_index_hash(outcome.key)).unwrap().intact, expected, "index={index}");
     }
 }
 

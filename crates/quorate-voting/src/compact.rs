@@ -47,6 +47,14 @@ impl EarlyMessages {
         }
     }
 
+    /// Keeps `message` like an early one, but asks for no request: it is far more often for a rival of a finished intent.
+    pub fn keep_message(&mut self, prefix: KeyPrefix, message: CompactMessage) {
+        if self.arrivals.len() + self.removals.len() < MAX_EARLY_MESSAGE_COUNT {
+            self.removals.push_back((message.received_us + EARLY_RETENTION_US, prefix));
+            self.by_prefix.entry(prefix).or_default().push(message);
+        }
+    }
+
     pub fn has_prefix(&self, prefix: KeyPrefix) -> bool {
         !self.by_prefix.is_empty() && self.by_prefix.contains_key(&prefix)
     }

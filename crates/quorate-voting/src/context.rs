@@ -137,6 +137,8 @@ pub(super) struct Header {
     pub timers: Timers,
     /// Whether the intent is in the shard's list of intents to advance.
     pub is_dirty: bool,
+    /// Another intent in memory has had the same key prefix, so a compact message or a notice may be for that one.
+    pub has_shared_prefix: bool,
     /// The slot under which the intent is in `block_waiters`.
     pub awaited_slot: Slot,
     /// The number of times that [`Timer::Retry`] has expired in the present stage.
@@ -154,6 +156,7 @@ impl Header {
             deadline_ms: None,
             timers,
             is_dirty: false,
+            has_shared_prefix: false,
             awaited_slot: 0,
             retry_count: 0,
         }

@@ -115,6 +115,11 @@ impl Finished {
         Some(Message::CompactOutcome { prefix: self.outcome.key.to_prefix(), check: VoteCheck::new(&version), report })
     }
 
+    /// Returns the check of this executor's build.
+    pub fn find_own_check(&self) -> Option<VoteCheck> {
+        self.own_version.as_ref().map(VoteCheck::new)
+    }
+
     /// Returns whether the outcome is a landing that does not name its action.
     pub fn lacks_action(&self) -> bool {
         self.outcome.get_signature().is_some() && self.outcome.action_hash.is_none()

@@ -62,7 +62,7 @@ impl TransferRequest {
 pub struct TransferReply {
     pub status: CatchUpReply,
     /// The selected hashes of which the source has sent every outcome, and has no unfinished intent. A source without data
-    /// names none.
+    /// names none. A value above 40 bits is no hash, but the source's report of its own damage, which older releases ignore.
     pub settled_hashes: Vec<u64>,
     /// The source is active, and has not inherited one of the selected hashes on a disk that may be stale.
     pub is_witness: bool,

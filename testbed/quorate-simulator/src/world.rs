@@ -452,7 +452,7 @@ impl World {
 
     /// Makes the record of `key` on the disk of `target` intact again, as a concurrent copy from a peer does.
     pub fn restore_outcome(&mut self, target: ExecutorIndex, key: IntentKey) {
-        self.access_disk(target, |disk| disk.store.repair_outcomes(disk.store.find_outcome(key).as_slice(), &[]));
+        self.access_disk(target, |disk| disk.store.repair_outcomes(disk.store.find_outcome(key).as_slice()));
     }
 
     /// Cuts the power of `target` during a write, so that its log keeps exactly `record_count` records. None beyond those is synced.

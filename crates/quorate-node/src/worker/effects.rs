@@ -83,7 +83,8 @@ impl<D: Driver> ShardWorker<D> {
 
 impl<D: Driver> SharedQueries for Node<D> {
     fn find_outcome(&self, key: IntentKey) -> Lookup {
-        if self.has_inherited_damage(key) {
+        // The repair may have added the outcome, and not synced it yet.
+        if self.has_inherited_damage(key) || self.driver.is_quarantined(key) {
             self.recovery.blocked_lookups.lock().push(key);
             return Lookup::Deferred;
         }

@@ -1,9 +1,10 @@
 //! Stores the outcomes that a transfer has brought.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::io;
 
-use quorate_types::{ExecutorIndex, IntentKey, Outcome};
+use quorate_types::{ExecutorIndex, IntentKey, Outcome, Slot};
 use quorate_wire::{Clock, Store, StoreRepair};
 
 use crate::Host;
@@ -19,8 +20,14 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
     let (driver, state) = (host.get_driver(), host.get_recovery_state());
     state.add_logged_requests(&mut replicas);
     let has_damage = state.count_inherited_hashes() > 0 || !driver.list_damaged_hashes(1).is_empty();
-    let damaged = Vec::from_iter(replicas.extract_if(..if has_damage { replicas.len() } else { 0 }, |replica| {
-        driver.is_quarantined(replica.key) || state.has_inherited_hash(|| H::Driver::hash_key(replica.key))
+    // A read may be the first to find the damage of a record, whose own vote a provisional replica would lack.
+    let mut unreadable_keys = BTreeSet::new();
+    for key in Vec::from_iter(iter_provisional_keys(&replicas)) {
+        unreadable_keys.extend(driver.read_outcome(key).await.is_err().then_some(key));
+    }
+    let checked_count = if has_damage || !unreadable_keys.is_empty() { replicas.len() } else { 0 };
+    let damaged = Vec::from_iter(replicas.extract_if(..checked_count, |replica| {
+        unreadable_keys.contains(&replica.key) || is_quarantined(host, replica.key)
     }));
     if !damaged.is_empty() {
         repair_outcomes(host, damaged).await?;
@@ -32,14 +39,42 @@ pub async fn merge_outcomes<H: Host>(host: &H, sender: ExecutorIndex, mut replic
     Ok(added_count)
 }
 
-/// The shards wait for their look-ups of these keys, so the outcomes bypass them.
-async fn repair_outcomes(host: &impl Host, mut outcomes: Vec<Outcome>) -> io::Result<()> {
-    restore_own_votes(host, &mut outcomes).await;
-    host.get_driver().repair_outcomes(&outcomes, &[]).await;
-    host.get_driver().sync_store().await;
-    host.get_recovery_state().repaired_keys.lock().extend(iter_provisional_keys(&outcomes));
-    // The store may already have a provisional outcome for an inherited hash, which the repair leaves as it is.
-    complete_outcomes(host, outcomes).await
+/// Returns whether a damaged record or an inherited hash may stand for the outcome of `key`.
+pub(crate) fn is_quarantined<H: Host>(host: &H, key: IntentKey) -> bool {
+    host.get_driver().is_quarantined(key) || host.get_recovery_state().has_inherited_hash(|| H::Driver::hash_key(key))
+}
+
+/// Durably stores `replicas`, whose hashes are quarantined. The shards' look-ups of such keys wait, so the replicas bypass them.
+pub(crate) async fn repair_outcomes(host: &impl Host, replicas: Vec<Outcome>) -> io::Result<()> {
+    let (driver, mut missing) = (host.get_driver(), replicas.clone());
+    retain_unknown_outcomes(driver, &mut missing).await;
+    restore_own_votes(host, &mut missing).await;
+    let provisional_keys = Vec::from_iter(iter_provisional_keys(&missing));
+    let (checkpoint, watermark) = (host.get_checkpoint(), host.get_view().retention_watermark);
+    let (restored, others): (Vec<_>, Vec<_>) =
+        missing.into_iter().partition(|outcome| is_known_to_be_stored(outcome, checkpoint.slot, watermark));
+    if !restored.is_empty() {
+        driver.repair_outcomes(&restored).await;
+    }
+    if !others.is_empty() {
+        // A shard may have found a key absent before the quarantine began. Nothing else would tell it of a stored landing.
+        host.deliver_outcomes(others.clone()).await;
+        driver.import_outcomes(&others).await;
+    }
+    driver.sync_store().await;
+    host.get_recovery_state().repaired_keys.lock().extend(provisional_keys);
+    // The store may have had a provisional outcome, which the repair leaves as it is.
+    complete_outcomes(host, replicas).await
+}
+
+/// Returns whether a store with `checkpoint_slot` and `retention_watermark` must have a record of `outcome`. Only then is a
+/// damaged record known to be that one, and not that of another key with its hash.
+fn is_known_to_be_stored(outcome: &Outcome, checkpoint_slot: Slot, retention_watermark: Slot) -> bool {
+    // A landing without its request does not show whether its id is slot-bound.
+    let has_known_kind = outcome.action_hash.is_some() || outcome.get_signature().is_none();
+    let is_retained =
+        outcome.is_retained(retention_watermark) && (has_known_kind || outcome.slot >= retention_watermark);
+    outcome.slot < checkpoint_slot && is_retained
 }
 
 /// Adds those of `replicas` whose keys are unknown, and returns their number.

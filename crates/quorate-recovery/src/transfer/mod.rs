@@ -13,6 +13,7 @@
 //! The requester passes all of them to [`merge_outcomes`]. Each
 //! caller applies its own quorum rule to the replies.
 
+pub(crate) mod damage_evidence;
 mod merge;
 mod requester;
 mod source;
@@ -20,6 +21,7 @@ mod source;
 use std::io;
 
 pub use merge::merge_outcomes;
+pub(crate) use merge::{is_quarantined, repair_outcomes};
 pub use requester::TransferCounts;
 pub(crate) use requester::{Transfer, TransferEnd, TransferResult};
 pub(crate) use source::search_past_damage;

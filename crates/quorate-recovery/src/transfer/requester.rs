@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use quorate_rules::EpochRecord;
+use quorate_rules::{EpochRecord, Incarnation};
 use quorate_types::{BlockTime, ExecutorIndex, IntentKey, Outcome, Slot};
 use quorate_wire::{
     CatchUpFrame, CatchUpRequest, Clock, Phase, Selection, Store, StorePosition, TransferReply, TransferRequest,
@@ -116,9 +116,11 @@ impl<'a, H: Host> Transfer<'a, H> {
         epoch: &EpochRecord,
     ) -> io::Result<TransferEnd> {
         let (mut replicas, mut unfinished, mut spending) = (Vec::new(), Vec::new(), None);
+        let (mut damaged_hashes, mut source_incarnation) = (Vec::new(), None);
         loop {
             match stream.receive_frame().await? {
                 CatchUpFrame::Offer { number, keys, end_position } => {
+                    source_incarnation = Some(end_position.incarnation);
                     let state =
                         if keys.is_empty() { PageState::Stored } else { PageState::Offered { blocking_key: None } };
                     let indexes = (0..keys.len() as u16).collect();
@@ -129,10 +131,7 @@ impl<'a, H: Host> Transfer<'a, H> {
                     replicas.extend(outcomes);
                 }
                 CatchUpFrame::Outcomes(outcomes) => self.store_outcomes(outcomes).await?,
-                CatchUpFrame::DamagedHashes(hashes) => {
-                    let _import_guard = self.lock_start().await?;
-                    self.host.inherit_damage(hashes).await;
-                }
+                CatchUpFrame::DamagedHashes(hashes) => damaged_hashes.extend(hashes),
                 CatchUpFrame::Unfinished(intents) => {
                     unfinished.extend(intents);
                     if unfinished.len() >= RESTORE_BATCH_SIZE {
@@ -161,8 +160,21 @@ impl<'a, H: Host> Transfer<'a, H> {
                 }
                 _ => return Err(create_frame_error()),
             }
+            // An offer precedes every position, progress and reply, and names the source's incarnation.
+            if let Some(incarnation) = source_incarnation.filter(|_| !damaged_hashes.is_empty()) {
+                self.inherit_hashes(incarnation, std::mem::take(&mut damaged_hashes)).await?;
+            }
             self.send_demands(stream).await?;
         }
+    }
+
+    /// Quarantines `hashes`, which the peer has sent in `incarnation` in place of outcomes.
+    async fn inherit_hashes(&self, incarnation: Incarnation, hashes: Vec<u64>) -> io::Result<()> {
+        let (state, _import_guard) = (self.host.get_recovery_state(), self.lock_start().await?);
+        let mut sources = state.damage_sources.lock().await;
+        sources.add_hashes(self.peer, incarnation, &hashes, |hash| state.has_inherited_hash(|| hash));
+        self.host.inherit_damage(hashes).await;
+        Ok(())
     }
 
     async fn record_history_progress(&self, block: BlockTime, watermark: Slot, remaining_count: u64) -> io::Result<()> {

@@ -5,13 +5,14 @@ use std::io;
 use std::ops::Range;
 
 use quorate_rules::Incarnation;
-use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, Slot};
+use quorate_types::{BlockTime, ExecutorSet, IntentKey, Outcome, OutcomeFilter, Slot};
 use quorate_wire::{
     CatchUpFrame, CatchUpReply, Clock, Log, Phase, Selection, Store, StorePosition, StoreRepair, TransferReply,
     TransferRequest,
 };
 
 use super::create_frame_error;
+use super::damage_evidence::DamageReport;
 use crate::history_gap::{check_selection, find_gap_end_slot};
 use crate::{CatchUpStream, Host};
 
@@ -190,32 +191,42 @@ async fn send_replicas<H: Host>(
     hashes: &[u64],
 ) -> io::Result<TransferReply> {
     let (driver, was_ready, mut reply) = (host.get_driver(), host.is_ready(), create_reply(host).await);
+    let state = host.get_recovery_state();
     // A disk that inherited a hash while it was complete counts as a recovering one does. Any other says nothing about it.
-    let find_inherited = |hash: &u64| Some((*hash, *host.get_recovery_state().inherited_damage.read().get(hash)?));
-    let inherited = BTreeMap::from_iter(hashes.iter().filter_map(find_inherited));
-    let gap = &host.get_recovery_state().gap;
-    let was_filled = gap.is_filled();
-    reply.is_witness = was_ready && !inherited.values().any(|&was_complete| was_complete);
-    let mut unfinished_hashes = None;
+    let inherited = BTreeMap::from_iter({
+        let sources = state.damage_sources.lock().await;
+        let find_inherited = |&hash: &u64| {
+            let was_complete = *state.inherited_damage.read().get(&hash)?;
+            Some((hash, (was_complete, sources.find_sources(hash, &reply.status.incarnations))))
+        };
+        Vec::from_iter(hashes.iter().filter_map(find_inherited))
+    });
+    let was_filled = state.gap.is_filled();
+    reply.is_witness = was_ready && !inherited.values().any(|&(was_complete, _)| was_complete);
+    // An intent that finishes meanwhile is in this list, among the outcomes, or both.
+    let unfinished_hashes = list_unfinished_hashes(host).await;
     for chunk in hashes.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
         let mut outcomes = Vec::new();
         for &hash in chunk {
-            let mut found = driver.read_by_hash(hash).await;
-            if unfinished_hashes.is_none() && found.as_ref().is_ok_and(Vec::is_empty) {
-                // An intent that finishes meanwhile is in this list, among the outcomes, or both.
-                unfinished_hashes = Some(list_unfinished_hashes(host).await);
-                found = driver.read_by_hash(hash).await;
+            let (records, inherited) = (driver.read_by_hash(hash).await, inherited.get(&hash));
+            let has_damaged_record = !records.damaged_sequences.is_empty();
+            if reply.status.phase.has_data() {
+                let is_settled = !has_damaged_record
+                    && !unfinished_hashes.contains(&hash)
+                    && inherited.is_none_or(|&(was_complete, _)| was_complete);
+                reply.settled_hashes.extend(is_settled.then_some(hash));
+                // A witness's settled hash stands for a report of no damage.
+                if !(is_settled && reply.is_witness) {
+                    let lacks_replica = has_damaged_record && !records.may_have_replicas();
+                    let sources = inherited.map_or(Some(ExecutorSet::EMPTY), |&(_, sources)| sources);
+                    reply.settled_hashes.push(DamageReport { has_damaged_record, lacks_replica, sources }.encode(hash));
+                }
             }
-            let Ok(found) = found else { continue };
-            let is_unfinished = found.is_empty() && unfinished_hashes.as_ref().is_some_and(|set| set.contains(&hash));
-            if reply.status.phase.has_data() && !is_unfinished && inherited.get(&hash) != Some(&false) {
-                reply.settled_hashes.push(hash);
-            }
-            outcomes.extend(found);
+            outcomes.extend(records.intact.into_iter().map(|(_, outcome)| outcome));
         }
         stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
     }
-    if check_selection(gap, was_filled, 0).is_err() {
+    if check_selection(&state.gap, was_filled, 0).is_err() {
         (reply.settled_hashes, reply.is_witness) = Default::default();
     }
     reply.status.retention_watermark = host.get_view().retention_watermark;

@@ -1,6 +1,5 @@
 //! The store's threads: the writer, the indexer with its merges, retention and the scrubber.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -144,11 +143,11 @@ impl Shared {
         }
         let _rewrite_guard = self.quarantine.rewrite_lock.lock();
         let find_hashes = |sequences: &_| self.index.get_run(segment_number).find_hashes(sequences);
-        match apply_retention(&self.layout, segment_number, floor, &find_hashes)? {
+        let is_quarantined = |key| self.quarantine.has_hash(|| compute_index_hash(key));
+        match apply_retention(&self.layout, segment_number, floor, &find_hashes, is_quarantined)? {
             RetentionResult::Postponed { required_floor: slot } => *required_floor = slot,
             RetentionResult::Finished { records } => {
-                match records.map_or(Ok(()), |records| self.rewrite_segment(segment_number, &records, &HashMap::new()))
-                {
+                match records.map_or(Ok(()), |records| self.rewrite_expired_segment(segment_number, &records)) {
                     // The index is being rebuilt.
                     Err(error) if error.is_corrupt() => return self.check_failure().map(|()| false),
                     result => result?,

@@ -11,21 +11,13 @@ use super::shared::Shared;
 use super::{Probe, RETAINED_TABLE_COUNT};
 use crate::error::Result;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// An import checks for a backlog after this many outcomes.
 const CHUNK_COUNT: usize = 256;
 /// Peers hold outcomes in nearly the same order. When two consecutive duplicates lie in one aligned block of this many
 /// records, the whole block is read, which answers for the next duplicates without a look-up in the index.
 const READ_AHEAD_COUNT: usize = 128;
 const MAX_CACHED_COUNT: usize = 32 * READ_AHEAD_COUNT;
-
-#[expect(clippy::large_enum_variant, reason = "the value is never stored")]
-enum KeyState {
-    Unknown,
-    Known(Outcome),
-    /// The key's own record is damaged. Only a repair adds its outcome, which then keeps its sequence number.
-    Damaged,
-}
 
 pub(super) struct Importer<'a> {
     shared: &'a Shared,
@@ -63,35 +55,24 @@ impl<'a> Importer<'a> {
     pub fn list_unknown_keys(&mut self, keys: Vec<IntentKey>) -> Result<Vec<IntentKey>> {
         let mut are_known = vec![false; keys.len()];
         for index in self.shared.list_possible_indexes(&keys, |&key| key) {
-            are_known[index] = !matches!(self.look_up_key(keys[index])?, KeyState::Unknown);
+            are_known[index] = self.find_outcome(keys[index])?.is_some();
         }
         Ok(keys.into_iter().zip(are_known).filter_map(|(key, is_known)| (!is_known).then_some(key)).collect())
     }
 
-    fn look_up_key(&mut self, key: IntentKey) -> Result<KeyState> {
-        loop {
-            match self.find_outcome(key) {
-                Err(error) if self.shared.quarantine.report_error(&error) => return Ok(KeyState::Damaged),
-                // The indexer is replacing a corrupt run, unless the store has failed.
-                Err(error) if error.is_corrupt() => self.shared.check_failure()?,
-                result => return Ok(result?.map_or(KeyState::Unknown, KeyState::Known)),
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        }
-    }
-
     fn import_chunk(&mut self, outcomes: &[Outcome]) -> Result<usize> {
+        let _replacement_guard = self.shared.quarantine.replacement_lock.read();
         loop {
             let (searched_segment_number, _) = self.shared.layout.split_sequence(self.shared.get_count());
             let mut are_known = [false; CHUNK_COUNT];
             for index in self.shared.list_possible_indexes(outcomes, |outcome| outcome.key) {
-                let (state, imported) = (self.look_up_key(outcomes[index].key)?, &outcomes[index]);
-                if let KeyState::Known(known) = &state
+                let (stored, imported) = (self.find_outcome(outcomes[index].key)?, &outcomes[index]);
+                if let Some(known) = &stored
                     && !known.agrees_with(imported)
                 {
                     tracing::error!(?known, ?imported, "an imported outcome contradicts the stored one");
                 }
-                are_known[index] = !matches!(state, KeyState::Unknown);
+                are_known[index] = stored.is_some();
             }
             let unknown =
                 outcomes.iter().zip(are_known).filter_map(|(outcome, is_known)| (!is_known).then_some(outcome));
@@ -103,6 +84,7 @@ impl<'a> Importer<'a> {
         }
     }
 
+    /// Returns the intact outcome of `key`. A damaged record with its hash may be that of another key, and so does not count.
     fn find_outcome(&mut self, key: IntentKey) -> Result<Option<Outcome>> {
         if let Some(outcome) = self.cached_outcomes.get(&key) {
             return Ok(Some(outcome.clone()));
@@ -112,8 +94,8 @@ impl<'a> Importer<'a> {
             Probe::Found(outcome) => return Ok(Some(outcome)),
             Probe::NeedsRead => {}
         }
-        let candidates = self.shared.read_indexed(compute_index_hash(key), &mut self.reader)?;
-        let Some((sequence, outcome)) = candidates.into_iter().find(|(_, outcome)| outcome.key == key) else {
+        let records = self.shared.read_inspected(compute_index_hash(key), &mut self.reader)?;
+        let Some((sequence, outcome)) = records.intact.into_iter().find(|(_, outcome)| outcome.key == key) else {
             return Ok(None);
         };
         let block_number = sequence / READ_AHEAD_COUNT as u64;

@@ -55,11 +55,29 @@ pub(super) struct SegmentEntry {
     /// Ties the stamp of the index run that ends with this segment to the digests of the run's segments.
     pub run_stamp: u64,
     pub bounds: Bounds,
+    /// If `retained_digest` differs from `digest`, a repair has caused that, and not the retention.
+    pub has_only_repair_drops: bool,
+    /// No repair has written a key into this segment that the store had elsewhere.
+    pub is_deduplicated: bool,
 }
 
 impl SegmentEntry {
     pub fn new(digest: Digest, bounds: Bounds, segment_stamp: u64) -> Self {
-        Self { digest, retained_digest: digest, previous_digest: digest, segment_stamp, run_stamp: NO_STAMP, bounds }
+        Self {
+            digest,
+            retained_digest: digest,
+            previous_digest: digest,
+            segment_stamp,
+            run_stamp: NO_STAMP,
+            bounds,
+            has_only_repair_drops: false,
+            is_deduplicated: true,
+        }
+    }
+
+    /// Returns whether the retention has dropped outcomes. The unused indexes of a segment that damage has sealed have no digest.
+    pub fn has_expired_records(&self) -> bool {
+        self.retained_digest != self.digest && !self.has_only_repair_drops
     }
 
     /// Returns whether a file whose records have `retained_digest` is a version of this segment.
@@ -70,7 +88,7 @@ impl SegmentEntry {
     fn encode(&self, segment_number: u64) -> [u8; ENTRY_BYTES] {
         let mut bytes = [0; ENTRY_BYTES];
         let mut output = &mut bytes[..];
-        let Self { digest, retained_digest, previous_digest, segment_stamp, run_stamp, bounds } = *self;
+        let Self { digest, retained_digest, previous_digest, segment_stamp, run_stamp, bounds, .. } = *self;
         let Bounds { first_ms, last_ms, first_slot, last_slot, has_provisional } = bounds;
         [
             digest.0,
@@ -85,7 +103,7 @@ impl SegmentEntry {
         ]
         .into_iter()
         .for_each(|value| output.put_u64_le(value));
-        output.put_u8(has_provisional.into());
+        output.put_slice(&[has_provisional.into(), self.has_only_repair_drops.into(), self.is_deduplicated.into()]);
         write_checksum(&mut bytes, segment_number);
         bytes
     }
@@ -105,6 +123,8 @@ impl SegmentEntry {
                 last_slot: input.get_u64_le(),
                 has_provisional: input.get_u8() != 0,
             },
+            has_only_repair_drops: input.get_u8() != 0,
+            is_deduplicated: input.get_u8() != 0,
         })
     }
 }

@@ -1,20 +1,22 @@
 //! Damaged records, and their repair.
 //!
-//! A damaged record has lost its key, but the index still has the key's hash. A read of a key with that hash fails until
-//! the caller replaces the record with a peer's copy. All other records stay readable. The quarantine is not stored,
-//! since the checksums show the same damage after a restart.
+//! A damaged record has lost its key, but the index still has the key's hash. Other keys can have that hash too, so it
+//! identifies nothing: a read of any key with that hash fails unless the key has an intact record, and an import adds every such
+//! key. Only the caller can tell which outcome replaces the record, or that the store no longer needs it. The quarantine is not
+//! stored, since the checksums show the same damage after a restart.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use parking_lot::Mutex;
-use quorate_types::{IntentKey, Outcome};
+use parking_lot::{Mutex, RwLock};
+use quorate_types::{HashRecords, IntentKey, Outcome};
 
 use super::OutcomeStore;
+use super::import::POLL_INTERVAL;
 use super::page::compute_index_hash;
-use super::segment::{Layout, Record, list_damaged_sequences, salvage_segment, verify_full_segment};
-use super::shared::Shared;
+use super::segment::{Layout, Record, SegmentReader, list_damaged_sequences, salvage_segment, verify_full_segment};
+use super::shared::{IndexedRecords, Shared};
 use crate::error::{Result, StorageError};
 
 #[derive(Default)]
@@ -25,9 +27,20 @@ pub(super) struct Quarantine {
     pub records: ArcSwap<BTreeSet<(u64, u64)>>,
     /// Serializes the rewrites of full segments, and the changes of `records`.
     pub rewrite_lock: Mutex<()>,
+    /// An import holds the read lock, so that it appends no key while a repair writes that into a damaged record. It is taken
+    /// before `rewrite_lock`.
+    pub replacement_lock: RwLock<()>,
 }
 
 impl Quarantine {
+    pub fn has_hash(&self, compute_hash: impl FnOnce() -> u64) -> bool {
+        let records = self.records.load();
+        !records.is_empty() && {
+            let hash = compute_hash();
+            records.range((hash, 0)..(hash + 1, 0)).next().is_some()
+        }
+    }
+
     /// Schedules an inspection if `error` reports a corrupt segment, and returns whether it does.
     pub fn report_error(&self, error: &StorageError) -> bool {
         let StorageError::Corrupt { path, .. } = error else { return false };
@@ -40,8 +53,7 @@ impl Quarantine {
 impl OutcomeStore {
     /// Returns whether a known damaged record may be the outcome of `key`. It does no I/O and takes no lock.
     pub fn is_quarantined(&self, key: IntentKey) -> bool {
-        let (records, hash) = (self.shared.quarantine.records.load(), compute_index_hash(key));
-        records.range((hash, 0)..(hash + 1, 0)).next().is_some()
+        self.shared.quarantine.has_hash(|| compute_index_hash(key))
     }
 
     pub fn count_damaged_records(&self) -> usize {
@@ -60,39 +72,83 @@ impl OutcomeStore {
         self.shared.quarantine.records.load().iter().find(|record| record.1 == sequence).map(|&(hash, _)| hash)
     }
 
-    /// Returns the outcomes whose keys have the index hash `hash`, and fails if one of them may be damaged.
-    pub fn read_by_hash(&self, hash: u64) -> Result<Vec<Outcome>> {
-        let mut outcomes: Vec<_> =
-            self.shared.tables.load().iter().flat_map(|table| table.find_outcomes(hash)).collect();
-        for (_, outcome) in self.shared.read_indexed(hash, &mut None)? {
-            if !outcomes.contains(&outcome) {
-                outcomes.push(outcome);
-            }
+    /// Returns the records whose keys have the index hash `hash`. The damaged ones are quarantined afterwards.
+    pub fn read_by_hash(&self, hash: u64) -> Result<HashRecords> {
+        let mut recent = Vec::new();
+        for table in self.shared.tables.load().iter() {
+            let first_sequence = table.segment_number * self.shared.layout.segment_capacity;
+            recent.extend(table.find_outcomes(hash).map(|(index, outcome)| (first_sequence + index as u64, outcome)));
         }
-        Ok(outcomes)
+        let mut records = self.shared.read_inspected(hash, &mut None)?;
+        recent.retain(|(sequence, _)| records.intact.iter().all(|(indexed, _)| indexed != sequence));
+        records.intact.append(&mut recent);
+        Ok(records)
     }
 
-    /// Durably replaces the damaged records that have the hashes of `outcomes`, and drops those with `dropped_hashes`.
-    /// The outcomes keep their sequence numbers. One that matches no damaged record is imported.
-    pub fn repair(&self, outcomes: &[Outcome], dropped_hashes: &[u64]) -> Result<()> {
-        let mut replacements: HashMap<_, _> = dropped_hashes.iter().map(|&hash| (hash, Record::Dropped)).collect();
-        replacements
-            .extend(outcomes.iter().map(|outcome| (compute_index_hash(outcome.key), Record::Intact(outcome.clone()))));
-        let damaged_records = self.shared.quarantine.records.load_full();
-        let segment_numbers: HashSet<u64> = damaged_records
-            .iter()
-            .filter(|(hash, _)| replacements.contains_key(hash))
-            .map(|&(_, sequence)| self.shared.layout.split_sequence(sequence).0)
-            .collect();
-        for segment_number in segment_numbers {
+    /// Durably restores `outcomes`, each of which the store is known to have had. One without an intact record replaces the
+    /// damaged record of its hash, and so keeps its sequence number. It is appended instead unless exactly one is damaged.
+    pub fn repair(&self, outcomes: &[Outcome]) -> Result<()> {
+        {
+            let _replacement_guard = self.shared.quarantine.replacement_lock.write();
+            let mut replacements = HashMap::new();
+            for outcome in outcomes {
+                let records = self.read_by_hash(compute_index_hash(outcome.key))?;
+                if let [sequence] = records.damaged_sequences[..]
+                    && records.intact.iter().all(|(_, intact)| intact.key != outcome.key)
+                {
+                    replacements.insert(sequence, Record::Intact(outcome.clone()));
+                }
+            }
+            self.replace_records(replacements)?;
+        }
+        self.import(outcomes).and_then(|_| self.sync()).map(drop)
+    }
+
+    /// Durably drops those of the records at `sequences` that are quarantined.
+    pub fn drop_damaged_records(&self, sequences: &[u64]) -> Result<()> {
+        let _replacement_guard = self.shared.quarantine.replacement_lock.write();
+        let sequences = HashSet::<&u64>::from_iter(sequences);
+        let quarantined = self.shared.quarantine.records.load_full();
+        let dropped = quarantined.iter().filter(|(_, sequence)| sequences.contains(sequence));
+        self.replace_records(dropped.map(|&(_, sequence)| (sequence, Record::Dropped)).collect())
+    }
+
+    fn replace_records(&self, mut replacements: HashMap<u64, Record>) -> Result<()> {
+        let to_segment_number = |&sequence: &u64| self.shared.layout.split_sequence(sequence).0;
+        for segment_number in BTreeSet::from_iter(replacements.keys().map(to_segment_number)) {
             self.shared.record_failure(self.shared.repair_segment(segment_number, &mut replacements))?;
         }
-        self.import(outcomes).map(drop)
+        Ok(())
     }
 }
 
 impl Shared {
-    /// Quarantines the damaged records of an indexed segment, except those for whose hashes it takes one of
+    /// Returns the indexed records that have `hash`, once each unreadable one is either restored from this disk or quarantined.
+    /// It waits for the rebuild of a corrupt index run.
+    pub fn read_inspected(&self, hash: u64, reader: &mut Option<SegmentReader>) -> Result<HashRecords> {
+        loop {
+            match self.read_indexed(hash, reader) {
+                Ok(IndexedRecords { intact, unreadable }) => {
+                    let damaged_sequences = Vec::from_iter(unreadable.into_iter().map(|(sequence, _)| sequence));
+                    let quarantined = self.quarantine.records.load_full();
+                    let is_uninspected = |&&sequence: &&u64| !quarantined.contains(&(hash, sequence));
+                    let Some(&sequence) = damaged_sequences.iter().find(is_uninspected) else {
+                        return Ok(HashRecords { intact, damaged_sequences });
+                    };
+                    let segment_number = self.layout.split_sequence(sequence).0;
+                    self.record_failure(self.repair_segment(segment_number, &mut HashMap::new()))?;
+                }
+                Err(error) if error.is_corrupt() => {}
+                Err(error) => return Err(error),
+            }
+            self.check_failure()?;
+            // The inspection may have replaced the file.
+            *reader = None;
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Quarantines the damaged records of an indexed segment, except those for whose sequence numbers it takes one of
     /// `replacements`. The segment stays suspect if its index run is corrupt too.
     pub fn repair_segment(&self, segment_number: u64, replacements: &mut HashMap<u64, Record>) -> Result<()> {
         let _rewrite_guard = self.quarantine.rewrite_lock.lock();
@@ -122,7 +178,7 @@ impl Shared {
                 // Retention had dropped this record, and the segment's bitmap is lost.
                 (None, _) => Record::Dropped,
                 (Some(_), Some(table)) => Record::Intact(table.get_outcome(index)),
-                (Some(hash), None) => replacements.remove(hash).unwrap_or(Record::Damaged),
+                (Some(_), None) => replacements.remove(&sequence).unwrap_or(Record::Damaged),
             };
             match records[index] {
                 Record::Damaged => _ = quarantined.insert((hashes[&sequence], sequence)),

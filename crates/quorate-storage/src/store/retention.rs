@@ -1,6 +1,6 @@
 //! Drops slot-bound outcomes that are past their retention, one segment at a time and oldest first.
 
-use quorate_types::Slot;
+use quorate_types::{IntentKey, Slot};
 
 use super::segment::{Layout, Record, salvage_segment};
 use super::segment_salvage::FindHashes;
@@ -18,12 +18,14 @@ pub(super) enum RetentionResult {
     Postponed { required_floor: Slot },
 }
 
-/// Returns the records of a full segment without its slot-bound outcomes, if all of those precede `floor`.
+/// Returns the records of a full segment without its slot-bound outcomes, if all of those precede `floor`. It keeps the
+/// outcomes for whose keys `is_quarantined` holds, because the end of that quarantine may rely on them.
 pub(super) fn apply_retention(
     layout: &Layout,
     segment_number: u64,
     floor: Slot,
     find_hashes: FindHashes,
+    is_quarantined: impl Fn(IntentKey) -> bool,
 ) -> Result<RetentionResult> {
     let mut records = salvage_segment(layout, segment_number, find_hashes)?;
     let (mut slot_bound_count, mut unpinned_count, mut required_floor) = (0, 0, 0);
@@ -32,7 +34,7 @@ pub(super) fn apply_retention(
         if outcome.is_provisional && outcome.action_hash.is_none() && !outcome.is_slot_bound {
             // The audit may show that this id is slot-bound.
             unpinned_count += 1;
-        } else if let Some(slot) = outcome.find_dropping_watermark() {
+        } else if let Some(slot) = outcome.find_dropping_watermark().filter(|_| !is_quarantined(outcome.key)) {
             slot_bound_count += 1;
             required_floor = required_floor.max(slot);
             *record = Record::Dropped;

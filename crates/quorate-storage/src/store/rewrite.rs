@@ -16,6 +16,21 @@ impl Shared {
     /// sequence numbers. The caller holds the `rewrite_lock`. It reports a corruption and changes nothing if a hash awaits the
     /// rebuild of its index run.
     pub fn rewrite_segment(&self, number: u64, records: &[Record], damaged_hashes: &HashMap<u64, u64>) -> Result<()> {
+        self.replace_segment(number, records, damaged_hashes, false)
+    }
+
+    /// Does as [`Self::rewrite_segment`], with `records` from which the retention has dropped outcomes.
+    pub fn rewrite_expired_segment(&self, number: u64, records: &[Record]) -> Result<()> {
+        self.replace_segment(number, records, &HashMap::new(), true)
+    }
+
+    fn replace_segment(
+        &self,
+        number: u64,
+        records: &[Record],
+        damaged_hashes: &HashMap<u64, u64>,
+        is_retention: bool,
+    ) -> Result<()> {
         let (layout, manifest) = (&self.layout, &self.manifest);
         let sequences = number * layout.segment_capacity..(number + 1) * layout.segment_capacity;
         let damaged_sequences = list_damaged_sequences(layout, number, records);
@@ -48,6 +63,7 @@ impl Shared {
                 retained_digest: summary.get_retained_digest(),
                 previous_digest: entry.retained_digest,
                 segment_stamp: NO_STAMP,
+                has_only_repair_drops: !is_retention && !entry.has_expired_records(),
                 bounds: if is_dense || entry.bounds.last_ms == u64::MAX {
                     summary.bounds
                 } else {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use quorate_types::{BlockTime, OutcomeFilter, Slot};
 
 use super::bounds::Bounds;
+use super::manifest::SegmentEntry;
 use super::{OutcomeStore, ScanPage};
 use crate::error::Result;
 
@@ -92,11 +93,9 @@ impl OutcomeStore {
 
     /// Returns the latest time in the newest segment from which the retention has dropped outcomes. It reads the disk.
     pub fn find_last_dropped_time_ms(&self) -> Option<u64> {
-        // A later segment lacks records only because damage has sealed it early.
-        let retention_cursor = self.shared.retention_cursor.load(Ordering::Relaxed) as usize;
-        let segment_number =
-            self.shared.dropped_counts.lock().iter().take(retention_cursor).rposition(|&count| count > 0)?;
-        let last_ms = self.shared.manifest.find_entry(segment_number as u64)?.bounds.last_ms;
+        let segment_numbers = 0..self.shared.retention_cursor.load(Ordering::Relaxed);
+        let mut entries = segment_numbers.rev().filter_map(|number| self.shared.manifest.find_entry(number));
+        let last_ms = entries.find(SegmentEntry::has_expired_records)?.bounds.last_ms;
         // The range of a damaged segment is unbounded.
         (1..u64::MAX).contains(&last_ms).then_some(last_ms)
     }

@@ -6,7 +6,7 @@ mod reservations;
 
 use quorate_rules::{Close, IntentKind, Proposal, Record, RefusedRequest};
 use quorate_types::{ActionHash, ExecutorIndex, ExecutorSet, Outcome};
-use quorate_wire::{CloseQuery, Lookup};
+use quorate_wire::{CloseQuery, Lookup, VoteCheck};
 use smallvec::SmallVec;
 
 use super::compact::CompactMessages;
@@ -103,6 +103,12 @@ impl<W> Intent<W> {
             Stage::Voting(voting) => Some(voting),
             Stage::Finished(_) => None,
         }
+    }
+
+    /// Returns whether the intent is finished, and this executor's build of it has `check`. `None` without such a build.
+    pub fn matches_finished_build(&self, check: VoteCheck) -> Option<bool> {
+        let Stage::Finished(finished) = &self.stage else { return None };
+        Some(finished.find_own_check()? == check)
     }
 
     /// Returns whether the outcome store has answered, and had no outcome.

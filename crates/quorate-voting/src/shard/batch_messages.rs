@@ -5,6 +5,7 @@ use quorate_types::ExecutorIndex;
 use quorate_wire::{BatchMessage, KeyHead, RefusalStep, RequestTag};
 
 use super::batches::{Group, Origin};
+use super::messages::has_other_build;
 use super::{Shard, SharedQueries};
 use crate::batch::Batch;
 
@@ -124,7 +125,9 @@ fn permits_item(message: &BatchMessage, item_index: usize, batch: &Batch, positi
                 && own_version.is_none_or(|own| own.find_mismatch(version).is_none())
         }
         BatchMessage::Reservations { members, .. } => members[item_index].0 == name.key,
-        BatchMessage::CompactVotes { .. } | BatchMessage::SendNotices { .. } => true,
+        // The vote may be for another intent with this prefix, which has not arrived.
+        BatchMessage::CompactVotes { members, .. } => !has_other_build(batch, position, members[item_index].1),
+        BatchMessage::SendNotices { .. } => true,
     };
     is_for_member && (batch.is_finished() || name.binding.permits(&message.get_binding(item_index)))
 }

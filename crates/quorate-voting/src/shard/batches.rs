@@ -104,6 +104,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         let capacity = if may_batch { requests.len() } else { 0 };
         // The intents whose look-ups are deferred form the second, and so delay no others.
         let mut batches = [capacity, 0].map(|capacity| (Batch::with_capacity(capacity), Vec::new()));
+        let mut shared_prefixes = Vec::new();
         for (request, waiter) in requests {
             let key = request.key;
             let is_member = may_batch
@@ -127,6 +128,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 lookup => {
                     if let Some(lookup) = lookup {
                         self.insert_intent(key, lookup, origin.tie_breaker);
+                        let is_shared = batches.iter().any(|(batch, _)| batch.has_prefix(key.to_prefix()));
+                        shared_prefixes.extend(is_shared.then(|| key.to_prefix()));
                     }
                     singles.push((candidate, client));
                 }
@@ -135,6 +138,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         for (batch, clients) in batches.into_iter().filter(|(batch, _)| !batch.names.is_empty()) {
             self.insert_batch(origin, batch, clients);
         }
+        shared_prefixes.into_iter().for_each(|prefix| _ = self.share_prefix(prefix, &mut Default::default()));
         for (candidate, mut client) in singles {
             if let Some((index, member_position)) = self.find_batch_for_client(&candidate.request)
                 && let Some(client) = client.take()

@@ -1,16 +1,22 @@
 //! Passes the peers' messages to their intents.
 
 use quorate_types::{ExecutorIndex, IntentKey, KeyPrefix, Outcome};
-use quorate_wire::{IntentTerms, KeyHead, Message};
+use quorate_wire::{IntentTerms, KeyHead, Message, VoteCheck};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Shard, SharedQueries};
 use crate::batch::Batch;
-use crate::compact::{CompactContent, CompactMessage};
+use crate::compact::{CompactContent, CompactMessage, CompactMessages};
 use crate::context::Context;
 use crate::intent::Intent;
 use crate::intent_index::IntentIndex;
 use crate::voting::{Candidate, Voting};
+
+/// Returns whether the member at `position` is finished, and this executor's build of it has another check than `check`.
+pub(super) fn has_other_build(batch: &Batch, position: usize, check: VoteCheck) -> bool {
+    batch.finished.get(position).is_some_and(|member| member.own_version.is_some())
+        && batch.names[position].binding.version.is_some_and(|own| own != check)
+}
 
 impl<W, Q: SharedQueries> Shard<W, Q> {
     /// Handles a message of the current incarnation of `sender`.
@@ -42,7 +48,16 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         if batch_index.is_none() && self.intents.iter_by_prefix(prefix).next().is_none() {
             return self.early_messages.insert(prefix, compact);
         }
-        for index in self.list_unfinished_by_prefix(prefix, batch_index) {
+        if batch_index.is_none() && self.is_for_unknown_intent(prefix, check) {
+            self.early_messages.keep_message(prefix, compact);
+        }
+        let mut indexes = self.list_unfinished_by_prefix(prefix, batch_index);
+        if indexes.len() > 1
+            && let Some(&index) = indexes.iter().find(|&&index| self.has_build(index, check))
+        {
+            indexes = smallvec![index];
+        }
+        for index in indexes {
             let Some((intent, mut context)) = self.open_intent(index) else { continue };
             if let (CompactContent::Vote { claim: Some(number), .. }, None) = (content, intent.get_voting()) {
                 intent.count_reservation(&mut context, sender, check, number);
@@ -53,13 +68,47 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
     }
 
-    /// A notice only postpones a send, so the intent need not advance before its timer expires.
+    fn has_build(&self, index: IntentIndex, check: VoteCheck) -> bool {
+        self.intents.get(index).is_some_and(|entry| match entry.intent.get_voting() {
+            Some(voting) => voting.has_version(check),
+            None => entry.intent.matches_finished_build(check) == Some(true),
+        })
+    }
+
+    /// Returns whether every intent with `prefix` is finished, and has a build with another check than `check`.
+    fn is_for_unknown_intent(&self, prefix: KeyPrefix, check: VoteCheck) -> bool {
+        self.intents.iter_by_prefix(prefix).all(|index| match self.find_batch(index) {
+            Some(batch) => {
+                let position = batch.names.iter().position(|name| name.key.to_prefix() == prefix);
+                position.is_some_and(|position| has_other_build(batch, position, check))
+            }
+            None => self.intents.get(index).and_then(|entry| entry.intent.matches_finished_build(check)) == Some(false),
+        })
+    }
+
+    /// Marks the intents with `prefix`, which a new one has too, and adds their unmatched messages to that one's `messages`.
+    /// Returns whether there is any.
+    pub(super) fn share_prefix(&mut self, prefix: KeyPrefix, messages: &mut CompactMessages) -> bool {
+        let indexes = self.list_by_prefix(prefix, None);
+        for &index in &indexes {
+            let Some(entry) = self.intents.get_mut(index) else { continue };
+            entry.header.has_shared_prefix = true;
+            for message in entry.intent.get_voting().map_or(&[][..], Voting::get_unmatched_messages) {
+                messages.extend((!messages.contains(message)).then_some(*message));
+            }
+        }
+        !indexes.is_empty()
+    }
+
+    /// A notice only postpones a send, so the intent need not advance before its timer expires. One that may be for another
+    /// intent postpones nothing.
     fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix, batch_index: Option<IntentIndex>) {
         if self.shared.view.unable_to_submit.contains(sender) {
             return;
         }
         for index in self.list_unfinished_by_prefix(prefix, batch_index) {
-            if let Some(voting) = self.intents.get_mut(index).and_then(|entry| entry.intent.get_voting_mut()) {
+            let entry = self.intents.get_mut(index).filter(|entry| !entry.header.has_shared_prefix);
+            if let Some(voting) = entry.and_then(|entry| entry.intent.get_voting_mut()) {
                 voting.handle_send_notice(self.now_us, sender);
             }
         }

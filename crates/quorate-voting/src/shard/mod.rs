@@ -198,10 +198,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
 
     /// Without `tie_breaker` the key gives one.
     fn insert_intent(&mut self, key: IntentKey, lookup: Lookup, tie_breaker: Option<TieBreaker>) -> IntentIndex {
-        let intent = Intent::new(lookup, self.early_messages.take(key.to_prefix()), &mut self.voting_pool);
+        let mut messages = self.early_messages.take(key.to_prefix());
+        let has_shared_prefix = self.share_prefix(key.to_prefix(), &mut messages);
+        let intent = Intent::new(lookup, messages, &mut self.voting_pool);
         self.shared.unfinished.total_count += usize::from(intent.get_voting().is_some());
         self.shared.retries.count_intent();
-        let header = Header::new(key, tie_breaker.unwrap_or_else(|| TieBreaker::from_key(key)));
+        let mut header = Header::new(key, tie_breaker.unwrap_or_else(|| TieBreaker::from_key(key)));
+        header.has_shared_prefix = has_shared_prefix;
         self.intents.insert(Entry { header, intent })
     }
 

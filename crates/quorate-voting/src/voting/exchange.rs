@@ -79,9 +79,15 @@ impl Exchange {
     }
 
     pub fn add_message(&mut self, message: CompactMessage) {
-        if !self.unmatched.iter().any(|known| (known.sender, known.content) == (message.sender, message.content)) {
+        // Another intent with this prefix can have a message that differs only in its check.
+        let to_identity = |message: &CompactMessage| (message.sender, message.check, message.content);
+        if !self.unmatched.iter().any(|known| to_identity(known) == to_identity(&message)) {
             self.unmatched.push(message);
         }
+    }
+
+    pub fn get_unmatched_messages(&self) -> &[CompactMessage] {
+        &self.unmatched
     }
 
     pub fn discard_senders(&mut self, senders: ExecutorSet) {
@@ -234,7 +240,8 @@ impl Exchange {
         }
         self.queried |= overdue;
         let may_differ = has_build && !candidates.is_contested() && !lacks_request;
-        if may_differ {
+        // The messages may be for the other intent. The records that the query brings show a true mismatch.
+        if may_differ && !context.header.has_shared_prefix {
             context.record_mismatch(overdue);
         }
         if context.try_take_tokens(overdue.len() * (1 + usize::from(may_differ)), Urgency::Low) {

@@ -166,6 +166,15 @@ impl Voting {
         !is_deferred || !matches!(message.content, CompactContent::Vote { .. })
     }
 
+    pub fn get_unmatched_messages(&self) -> &[CompactMessage] {
+        self.exchange.get_unmatched_messages()
+    }
+
+    /// Returns whether this executor has built the version of `check`.
+    pub fn has_version(&self, check: VoteCheck) -> bool {
+        self.candidates.find_by_check(check).is_some()
+    }
+
     /// Starts to load the parts that a compact message or a notice changes.
     pub fn prefetch_message_state(&self) {
         prefetch_value(&self.exchange);

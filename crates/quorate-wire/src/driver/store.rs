@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, Slot};
+use quorate_types::{BlockTime, HashRecords, IntentKey, Outcome, OutcomeFilter, Slot};
 
 use crate::Landing;
 
@@ -50,12 +50,13 @@ pub trait Store {
     /// Permits the store to drop the slot-bound outcomes that are pinned below `slot`.
     fn set_retention_watermark(&self, slot: Slot);
 
+    /// Fails if `key` has no intact record, and a damaged one has its hash.
     fn read_outcome(&self, key: IntentKey) -> impl Future<Output = Result<Option<Outcome>, Damaged>>;
 
-    /// Returns those of `keys` that are neither known nor quarantined, in their order.
+    /// Returns those of `keys` that have no intact record, in their order.
     fn list_unknown_keys(&self, keys: Vec<IntentKey>) -> impl Future<Output = Vec<IntentKey>>;
 
-    /// Adds the outcomes whose keys are neither known nor quarantined, and returns their number.
+    /// Adds the outcomes whose keys have no intact record, and returns their number.
     fn import_outcomes(&self, outcomes: &[Outcome]) -> impl Future<Output = usize>;
 
     /// Returns up to `limit` of the outcomes with `sequences` that match `filter`, and the sequence number at which the search
@@ -82,7 +83,8 @@ pub trait Store {
 
 /// The records of the store that fail their checksum.
 pub trait StoreRepair {
-    /// Returns the hash by which every executor's store knows a damaged record of `key`.
+    /// Returns the hash by which every executor's store knows a damaged record of `key`. It has at most 40 bits, so other keys
+    /// can have it too.
     fn hash_key(key: IntentKey) -> u64;
 
     /// Returns whether a record that is known to be damaged has the hash of `key`.
@@ -94,9 +96,12 @@ pub trait StoreRepair {
     /// Returns the hash of the record at `sequence` if it is known to be damaged.
     fn find_damaged_hash(&self, sequence: u64) -> Option<u64>;
 
-    fn read_by_hash(&self, hash: u64) -> impl Future<Output = Result<Vec<Outcome>, Damaged>>;
+    fn read_by_hash(&self, hash: u64) -> impl Future<Output = HashRecords>;
 
-    /// Durably replaces the damaged records that have the hashes of `outcomes`, and drops those with `dropped_hashes`.
-    /// An outcome that matches no damaged record is imported.
-    fn repair_outcomes(&self, outcomes: &[Outcome], dropped_hashes: &[u64]) -> impl Future<Output = ()>;
+    /// Durably restores `outcomes`, each of which the store is known to have had. One without an intact record replaces the
+    /// damaged record of its hash if there is exactly one, and is appended otherwise.
+    fn repair_outcomes(&self, outcomes: &[Outcome]) -> impl Future<Output = ()>;
+
+    /// Durably drops those of the records at `sequences` that are damaged.
+    fn drop_damaged_records(&self, sequences: &[u64]) -> impl Future<Output = ()>;
 }

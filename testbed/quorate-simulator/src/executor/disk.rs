@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use quorate_types::{IntentKey, Outcome, OutcomeFilter, Slot};
+use quorate_types::{HashRecords, IntentKey, Outcome, OutcomeFilter, Slot};
 use quorate_wire::{ClusterVersion, Damaged, LogRecord};
 use rand::Rng;
 
@@ -85,6 +85,7 @@ pub(crate) struct Store {
     pub outcomes: Vec<Outcome>,
     pub synced_count: usize,
     pub last_slot: Slot,
+    /// The sequence number of each intact record that the retention has kept.
     indexes: HashMap<IntentKey, usize>,
     /// Every key that was inserted, by its hash.
     keys: BTreeSet<(u64, IntentKey)>,
@@ -100,18 +101,39 @@ pub(crate) fn hash_key(key: IntentKey) -> u64 {
 impl Store {
     /// Returns the outcome even if its record is damaged.
     pub fn find_outcome(&self, key: IntentKey) -> Option<Outcome> {
-        self.indexes.get(&key).map(|&index| self.outcomes[index].clone())
+        let indexes = self.indexes.get(&key).into_iter().chain(self.damaged.keys());
+        indexes.map(|&index| &self.outcomes[index]).find(|outcome| outcome.key == key).cloned()
     }
 
+    pub fn may_have_outcome(&self, key: IntentKey) -> bool {
+        self.indexes.contains_key(&key)
+            || self.damaged.keys().any(|&index| hash_key(self.outcomes[index].key) == hash_key(key))
+    }
+
+    /// Like the process's store, it knows only the hash of a damaged record.
     pub fn read_outcome(&mut self, key: IntentKey) -> Result<Option<Outcome>, Damaged> {
-        let Some(&index) = self.indexes.get(&key) else { return Ok(None) };
-        self.verify_records(index..index + 1).map(|()| Some(self.outcomes[index].clone()))
+        let has_damage = !self.quarantine_hash(hash_key(key)).is_empty();
+        match self.indexes.get(&key) {
+            None if has_damage => Err(Damaged),
+            index => Ok(index.map(|&index| self.outcomes[index].clone())),
+        }
     }
 
-    pub fn read_by_hash(&mut self, hash: u64) -> Result<Vec<Outcome>, Damaged> {
-        let keys: Vec<_> =
-            self.keys.range((hash, IntentKey([0; 16]))..(hash + 1, IntentKey([0; 16]))).map(|&(_, key)| key).collect();
-        keys.into_iter().filter_map(|key| self.read_outcome(key).transpose()).collect()
+    pub fn read_by_hash(&mut self, hash: u64) -> HashRecords {
+        let keys = self.keys.range((hash, IntentKey([0; 16]))..(hash + 1, IntentKey([0; 16])));
+        let indexes = keys.filter_map(|(_, key)| self.indexes.get(key));
+        let intact = indexes.map(|&index| (index as u64, self.outcomes[index].clone())).collect();
+        HashRecords { intact, damaged_sequences: self.quarantine_hash(hash) }
+    }
+
+    /// Quarantines the damaged records that have `hash`, and returns their sequence numbers.
+    fn quarantine_hash(&mut self, hash: u64) -> Vec<u64> {
+        let records = self.damaged.iter_mut().filter(|(index, _)| hash_key(self.outcomes[**index].key) == hash);
+        let quarantine_record = |(&index, is_found): (&usize, &mut bool)| {
+            *is_found = true;
+            index as u64
+        };
+        records.map(quarantine_record).collect()
     }
 
     /// Quarantines the damaged records among `sequences`, and fails if there is one.
@@ -127,38 +149,39 @@ impl Store {
     /// Damages the record of `key` if it is synced.
     pub fn damage_record(&mut self, key: IntentKey) {
         if let Some(&index) = self.indexes.get(&key).filter(|&&index| index < self.synced_count) {
-            self.damaged.entry(index).or_insert(false);
+            self.indexes.remove(&key);
+            self.damaged.insert(index, false);
         }
     }
 
     /// Returns whether this store can repair `outcome`.
     pub fn has_synced_copy(&self, outcome: &Outcome) -> bool {
-        self.indexes
-            .get(&outcome.key)
-            .is_some_and(|index| *index < self.synced_count && !self.damaged.contains_key(index))
+        self.indexes.get(&outcome.key).is_some_and(|&index| index < self.synced_count)
     }
 
-    pub fn repair_outcomes(&mut self, outcomes: &[Outcome], dropped_hashes: &[u64]) {
-        for index in Vec::from_iter(self.damaged.keys().copied()) {
-            let key = self.outcomes[index].key;
-            if let Some(outcome) = outcomes.iter().find(|outcome| outcome.key == key) {
+    /// Like the process's store, it overwrites the only damaged record of an outcome's hash, whatever key that had.
+    pub fn repair_outcomes(&mut self, outcomes: &[Outcome]) {
+        for outcome in outcomes {
+            if let [sequence] = self.quarantine_hash(hash_key(outcome.key))[..]
+                && !self.indexes.contains_key(&outcome.key)
+            {
+                let index = sequence as usize;
+                self.damaged.remove(&index);
+                self.keys.insert((hash_key(outcome.key), outcome.key));
+                self.indexes.insert(outcome.key, index);
                 self.outcomes[index] = outcome.clone();
-                self.damaged.remove(&index);
-            } else if dropped_hashes.contains(&hash_key(key)) {
-                self.indexes.remove(&key);
-                self.damaged.remove(&index);
             }
+            self.insert_outcome(outcome.clone());
         }
-        outcomes.iter().for_each(|outcome| _ = self.insert_outcome(outcome.clone()));
     }
 
     pub fn complete_outcome(&mut self, copy: &Outcome) {
-        if let Some(&index) = self.indexes.get(&copy.key).filter(|index| !self.damaged.contains_key(index)) {
+        if let Some(&index) = self.indexes.get(&copy.key) {
             self.outcomes[index].merge(copy);
         }
     }
 
-    /// Returns false, and changes nothing, if the key is known.
+    /// Returns false, and changes nothing, if the key has an intact record.
     pub fn insert_outcome(&mut self, outcome: Outcome) -> bool {
         if self.indexes.contains_key(&outcome.key) {
             return false;
@@ -204,21 +227,19 @@ impl Store {
     /// Returns the intact outcomes with `sequences` that the retention has kept.
     pub fn read_outcomes(&self, sequences: Range<usize>) -> Vec<Outcome> {
         let is_kept = |&index: &usize| self.indexes.get(&self.outcomes[index].key) == Some(&index);
-        sequences
-            .filter(is_kept)
-            .filter(|index| !self.damaged.contains_key(index))
-            .map(|index| self.outcomes[index].clone())
-            .collect()
+        sequences.filter(is_kept).map(|index| self.outcomes[index].clone()).collect()
     }
 
-    /// Drops the synced outcomes of slot-bound ids below `floor`.
+    /// Drops the synced outcomes of slot-bound ids below `floor`, unless their hashes are quarantined.
     pub fn apply_retention(&mut self, floor: Slot) {
         if floor == 0 {
             return;
         }
-        self.indexes.retain(|_, &mut index| {
-            let is_readable = index < self.synced_count && !self.damaged.contains_key(&index);
-            !is_readable || self.outcomes[index].is_retained(floor)
+        let quarantined_hashes = BTreeSet::from_iter(self.list_quarantined_hashes());
+        self.indexes.retain(|&key, &mut index| {
+            index >= self.synced_count
+                || self.outcomes[index].is_retained(floor)
+                || quarantined_hashes.contains(&hash_key(key))
         });
     }
 

@@ -52,6 +52,10 @@ const BATCH_SEED_PERIOD: u64 = 11;
 const BATCH_SEED_COUNT: u64 = 4;
 /// Every seed that is a multiple of this number has requests with equal bytes on two pins.
 const EQUAL_BYTES_SEED_PERIOD: u64 = 4;
+/// Of this many consecutive seeds, the first few have index hashes, or key prefixes, of a few bits.
+const SHORT_HASH_SEED_PERIOD: u64 = 23;
+const SHORT_PREFIX_SEED_PERIOD: u64 = 29;
+const SHORT_KEY_SEED_COUNT: u64 = 3;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
@@ -77,6 +81,17 @@ pub(super) struct Generator {
 
 impl Scenario {
     pub fn generate(seed: u64) -> Self {
+        let mut scenario = Self::generate_with_full_keys(seed);
+        if seed % SHORT_HASH_SEED_PERIOD < SHORT_KEY_SEED_COUNT {
+            scenario.shorten_hashes();
+        }
+        if seed % SHORT_PREFIX_SEED_PERIOD < SHORT_KEY_SEED_COUNT {
+            scenario.shorten_prefixes();
+        }
+        scenario
+    }
+
+    pub fn generate_with_full_keys(seed: u64) -> Self {
         let mut scenario = Self::generate_without_batches(seed);
         if seed.is_multiple_of(EQUAL_BYTES_SEED_PERIOD) {
             scenario.add_equal_bytes();

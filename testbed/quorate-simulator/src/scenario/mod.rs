@@ -7,6 +7,7 @@ mod equal_bytes;
 mod generator;
 mod phases;
 mod replacements;
+mod short_keys;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 

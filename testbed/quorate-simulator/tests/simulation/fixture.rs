@@ -101,7 +101,7 @@ pub fn await_outcome(world: &mut World, call: CallId) -> Outcome {
 
 /// Expects every guarantee to hold in the scenario of `seed`, with and without batches and the retention's grace.
 pub fn check_seed(seed: u64) {
-    let mut scenarios = vec![Scenario::generate_without_batches(seed), Scenario::generate(seed)];
+    let mut scenarios = vec![Scenario::generate_without_batches(seed), Scenario::generate_with_full_keys(seed)];
     scenarios.dedup_by_key(|scenario| scenario.steps.len());
     for mut scenario in scenarios {
         for has_retention_grace in [false, true] {
