@@ -26,4 +26,15 @@ The patch must keep applying, so `scripts/lint` checks it.
 
 ## Not tested
 
-No release has changed the bytes of a transaction yet. `get_transaction_version` has a unit test, and no caller.
+No release has changed the bytes of a transaction yet.
+
+## Version 9: the first real upgrade
+
+An independent review (a model) of 0.5.0 found four gaps, by reading.
+
+| Gap | Fix | Test |
+| --- | --- | --- |
+| A start rewrote a damaged log before it had raised the active version. | Reading a record activates its version, which also covers a damaged stored document. | `rewritten_log_keeps_the_version_of_its_records` |
+| A transfer logged a source's reservations before any check of the document. | A catch-up frame of a version that is not active fails. Packets still decode, because they carry the document. | `frame_of_a_version_that_is_not_active_yet_is_rejected` |
+| The core could not read the version, and the simulator wrote only the newest. | `Node::get_versions`. Two seeds in five begin in version 8, and one of those leaves it with its second document. | The seeds |
+| Both binaries of the test came from one tree. | A second test starts from the binary of b04cc8c7, with a cap, redundant bots, two wipes, a rollback and a crash of all. | `previous_release_upgrades_and_rolls_back_with_a_cap_and_redundant_bots` |

@@ -225,6 +225,13 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/stop:
+    get:
+      operationId: getStopState
+      summary: Read this executor's emergency stop, with the `resume_nonce` that ends it. Scope `admin`.
+      responses:
+        "200": { $ref: "#/components/responses/StopState" }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
     post:
       operationId: stopExecutor
       summary: Apply this executor's emergency stop. Scope `admin`.
@@ -243,8 +250,14 @@ paths:
     post:
       operationId: resumeExecutor
       summary: Lift this executor's emergency stop. Scope `admin`.
+      parameters:
+        - name: resume_nonce
+          in: query
+          description: From `GET /v1/stop` at this executor. It is required from cluster version 9 on, and outdated once another stop has arrived.
+          schema: { type: integer, minimum: 0 }
       responses:
         "200": { $ref: "#/components/responses/StopState" }
+        "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "500": { $ref: "#/components/responses/Internal" }
@@ -350,7 +363,7 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/Pending" }
     StopState:
-      description: The new state is on disk.
+      description: The state is on disk.
       content:
         application/json:
           schema: { $ref: "#/components/schemas/StopState" }
@@ -611,6 +624,10 @@ components:
         is_final:
           type: boolean
           description: Every member has stored the stop with this `command_id`, and no transaction can land any more.
+        is_revoked:
+          type: boolean
+          description: A resume has ended the stop with this `command_id`. The executor is stopped, but only a new id can become final.
+        resume_nonce: { type: [integer, "null"], minimum: 0, description: In the reply to `GET /v1/stop`. }
     OutcomePage:
       type: object
       additionalProperties: false

@@ -235,9 +235,19 @@ impl ExecutorClient {
         self.send_stop_request(SetStoppedRequest { is_stopped, ..SetStoppedRequest::default() }).await
     }
 
-    /// Like [`Self::set_stopped`], for a stop that should become final or force the recovery.
-    pub async fn send_stop_request(&self, request: SetStoppedRequest) -> Result<StopState, ApiError> {
-        Ok(self.connect().await?.set_stopped(request).await?.into_inner())
+    /// Like [`Self::set_stopped`], for a stop that should become final or force the recovery. A resume without a
+    /// `resume_nonce` reads one first.
+    pub async fn send_stop_request(&self, mut request: SetStoppedRequest) -> Result<StopState, ApiError> {
+        let mut client = self.connect().await?;
+        if !request.is_stopped && !request.is_query && request.resume_nonce.is_none() {
+            let state = client.set_stopped(SetStoppedRequest { is_query: true, ..request }).await?.into_inner();
+            // An executor of release 0.5.0 has resumed already.
+            if state.resume_nonce.is_none() {
+                return Ok(state);
+            }
+            request.resume_nonce = state.resume_nonce;
+        }
+        Ok(client.set_stopped(request).await?.into_inner())
     }
 
     /// `cursor` is `"earliest"`, `"latest"`, or the `next_cursor` of a page from this executor.

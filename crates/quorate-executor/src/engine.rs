@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossbeam_channel::Sender;
-use quorate_api::proto::SetStoppedRequest;
+use quorate_api::proto::{SetStoppedRequest, StopState};
 use quorate_config::{ClusterVersion, DocumentReceipt, ExecutorConfig, SignedPublicDocument};
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_ledger::Route;
@@ -254,13 +254,24 @@ impl Engine for ExecutorEngine {
         self.node.get_driver().alarms.clear().map_err(io::Error::other)
     }
 
-    fn set_stopped(&self, request: SetStoppedRequest) -> io::Result<bool> {
+    fn set_stopped(&self, request: SetStoppedRequest) -> io::Result<StopState> {
         let result = futures::executor::block_on(async {
-            match request {
-                SetStoppedRequest { is_stopped: false, .. } => self.node.resume().await.map(|()| false),
-                SetStoppedRequest { forces_recovery: false, command_id, .. } => self.node.stop(command_id).await,
-                SetStoppedRequest { command_id, .. } => self.node.force_recovery(command_id).await.map(|()| false),
+            let SetStoppedRequest { is_stopped, command_id, forces_recovery, resume_nonce, is_query } = request;
+            let mut state = StopState { is_stopped, ..StopState::default() };
+            if is_query {
+                state.resume_nonce = Some(self.node.read_resume_nonce().await);
+                state.is_stopped = self.node.get_driver().disk.stop.is_applied();
+            } else if !is_stopped {
+                self.node.resume(resume_nonce).await?;
+            } else if forces_recovery {
+                self.node.force_recovery(command_id).await?;
+            } else {
+                state.is_final = self.node.stop(command_id).await?;
+                if let Some(id) = command_id {
+                    state.is_revoked = self.node.is_stop_revoked(id).await;
+                }
             }
+            Ok(state)
         });
         self.state_sender.send_modify(|state| state.is_stopped = self.node.get_driver().disk.stop.is_applied());
         result

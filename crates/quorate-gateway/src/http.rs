@@ -58,7 +58,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         .route("/v1/cluster", get(get_cluster).post(offer_document))
         .route("/v1/history", get(get_history))
         .route("/v1/alarms/clear", post(clear_alarms))
-        .route("/v1/stop", post(|context, parameters| set_stopped(context, parameters, true)))
+        .route("/v1/stop", post(|context, parameters| set_stopped(context, parameters, true)).get(get_stop_state))
         .route("/v1/resume", post(|context, parameters| set_stopped(context, parameters, false)))
         .fallback(async |uri: Uri| {
             HttpError(ErrorCode::UnknownPath.with_message(format_args!("path {:?}", uri.path())))
@@ -309,6 +309,12 @@ async fn clear_alarms(context: RequestContext) -> Result<Json<ClearedAlarms>, Ht
 #[derive(Deserialize)]
 struct StopParameters {
     command_id: Option<u64>,
+    resume_nonce: Option<u64>,
+}
+
+async fn get_stop_state(context: RequestContext) -> Result<Json<StopState>, HttpError> {
+    let (service, caller) = context.authorize(Scope::Admin)?;
+    Ok(Json(service.set_stopped(&caller, SetStoppedRequest { is_query: true, ..Default::default() }).await?))
 }
 
 async fn set_stopped(
@@ -317,6 +323,8 @@ async fn set_stopped(
     is_stopped: bool,
 ) -> Result<Json<StopState>, HttpError> {
     let (service, caller) = context.authorize(Scope::Admin)?;
-    let request = SetStoppedRequest { is_stopped, command_id: parameters?.command_id, forces_recovery: false };
+    let parameters = parameters?;
+    let (command_id, resume_nonce) = (parameters.command_id, parameters.resume_nonce);
+    let request = SetStoppedRequest { is_stopped, command_id, resume_nonce, ..Default::default() };
     Ok(Json(service.set_stopped(&caller, request).await?))
 }

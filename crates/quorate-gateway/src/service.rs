@@ -251,23 +251,25 @@ impl Service {
 
     /// Takes no blocking permit, so that an emergency stop never waits behind readers.
     pub async fn set_stopped(&self, caller: &Caller, request: SetStoppedRequest) -> Result<StopState, ApiError> {
-        let SetStoppedRequest { is_stopped, forces_recovery, .. } = request;
+        let SetStoppedRequest { is_stopped, forces_recovery, is_query, .. } = request;
         let engine = self.engine.clone();
         let result =
             self.run_admin_call(caller, &caller.usage.stop_permits, move || engine.set_stopped(request)).await?;
-        let is_final = result.map_err(|error| match error.kind() {
+        let state = result.map_err(|error| match error.kind() {
+            std::io::ErrorKind::InvalidInput => ErrorCode::InvalidField.with_message(error),
             std::io::ErrorKind::ResourceBusy => ErrorCode::Recovering.with_message(error),
             _ => report_disk_error(error),
         })?;
-        tracing::warn!(token = caller.record.name, is_stopped, forces_recovery, "set the emergency stop");
+        if !is_query {
+            tracing::warn!(token = caller.record.name, is_stopped, forces_recovery, "set the emergency stop");
+        }
         let forwarder = self.settings.forwarder.as_ref();
         Ok(StopState {
             group: forwarder.map_or(GroupId::FIRST, |forwarder| forwarder.get_own_group()).to_string(),
             group_count: forwarder.map_or(1, |forwarder| forwarder.list_groups().len() as u32),
             executor: self.settings.get_executor_name().to_owned(),
-            is_stopped,
-            is_final,
             quorum_size: self.settings.get_quorum_size(),
+            ..state
         })
     }
 

@@ -134,6 +134,8 @@ pub struct Node<D> {
     checkpoint: AtomicCell<BlockTime>,
     recovery: RecoveryState,
     gap_jobs: GapJobs,
+    /// Orders the operators' stops and resumes.
+    stop_lock: futures::lock::Mutex<()>,
     spending: Arc<SpendingMeter>,
 }
 
@@ -170,6 +172,7 @@ impl<D: Driver> Node<D> {
             checkpoint: AtomicCell::new(replay.persistent_state.coverage.checkpoint),
             recovery: RecoveryState::new(replay, settings.min_history_count, settings.min_gap_count),
             gap_jobs: GapJobs::new(),
+            stop_lock: Default::default(),
             spending,
         };
         node.restore_intents(&replay.unfinished);

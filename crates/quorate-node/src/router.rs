@@ -531,7 +531,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.tasks.push_back(Task::Activate);
                 }
                 // After a failed write the stop holds until the next start, whose recovery adopts it again.
-                Effect::SetEmergencyStop { is_stopped } => _ = self.node.driver.store_stop(is_stopped),
+                Effect::SetEmergencyStop { is_stopped } => {
+                    if self.node.driver.store_stop(is_stopped).is_err() {
+                        self.tracker.handle_stop_write_failure();
+                    }
+                }
                 Effect::Exit => self.is_superseded = true,
             }
         }

@@ -4,12 +4,16 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use quorate_membership::MAX_LEASE_US;
-use quorate_wire::{BatchMessage, Message, StopId};
+use quorate_wire::{BatchMessage, ClusterVersion, Message, StopId};
 
 use crate::input::OperatorCommand;
 use crate::{Driver, Node, RouterInput};
 
 const POLL_INTERVAL_US: u64 = 2_000;
+/// Every JSON parser keeps a number of this size exact.
+const MAX_RESUME_NONCE: u64 = (1 << 53) - 1;
+/// From this version on, every resume needs a nonce.
+const NONCE_VERSION: ClusterVersion = ClusterVersion(9);
 
 impl<D: Driver> Node<D> {
     /// Applies this executor's stop, and waits until the peers know of it, or for the length of a lease. Once this has
@@ -26,16 +30,50 @@ impl<D: Driver> Node<D> {
             let message = "the stop is applied, but the data directory is empty or damaged, and too few peers know of it; repeat the stop after the recovery";
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
         }
-        Ok(id.is_some() && self.get_view().final_stop == id)
+        let Some(id) = id else { return Ok(false) };
+        Ok(self.call_tracker(move |tracker, _| tracker.was_stop_final(id)).await)
     }
 
-    /// Lifts this executor's stop. It fails with [`io::ErrorKind::ResourceBusy`] during the start, which may still adopt one.
-    pub async fn resume(&self) -> io::Result<()> {
+    /// Returns whether a resume has ended the stop `id`, which can therefore never become final.
+    pub async fn is_stop_revoked(&self, id: StopId) -> bool {
+        self.call_tracker(move |tracker, _| tracker.get_persistent_state().stops.is_revoked(id)).await
+    }
+
+    /// Returns the value with which [`Self::resume`] ends the stops that have arrived so far, and no later one.
+    pub async fn read_resume_nonce(&self) -> u64 {
+        let _guard = self.stop_lock.lock().await;
+        self.query_resume_nonce().await
+    }
+
+    async fn query_resume_nonce(&self) -> u64 {
+        self.call_tracker(|tracker, _| tracker.get_resume_nonce()).await & MAX_RESUME_NONCE
+    }
+
+    /// Lifts this executor's stop. It fails with [`io::ErrorKind::ResourceBusy`] during the start, which may still adopt one, and
+    /// with [`io::ErrorKind::InvalidInput`] unless `nonce` is current. Clients of cluster version 8 send none.
+    pub async fn resume(&self, nonce: Option<u64>) -> io::Result<()> {
         if !self.is_ready() {
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, "an executor resumes only after its recovery"));
         }
-        self.driver.store_stop(false)?;
+        let guard = self.stop_lock.lock().await;
+        let error = match nonce {
+            Some(nonce) if nonce != self.query_resume_nonce().await => Some(format!(
+                "resume_nonce={nonce} is outdated: a stop has arrived, or the executor has restarted, since it was read"
+            )),
+            None if self.get_versions().active >= NONCE_VERSION => {
+                Some("resume_nonce is missing; read it with GET /v1/stop, or update the client".to_owned())
+            }
+            _ => None,
+        };
+        if let Some(message) = error {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        // The lock delays every stop, so an executor that is running must not wait for its disk here.
+        if self.driver.is_stopped() {
+            self.driver.store_stop(false)?;
+        }
         self.query_router(|reply| RouterInput::Command(OperatorCommand::Resume, reply)).await;
+        drop(guard);
         self.wait_for_acknowledgements().await;
         Ok(())
     }
@@ -49,12 +87,14 @@ impl<D: Driver> Node<D> {
     }
 
     async fn apply_stop(&self, id: Option<StopId>) -> io::Result<()> {
+        let guard = self.stop_lock.lock().await;
         let is_recovering = !self.is_ready();
         self.driver.store_stop(true)?;
         self.query_router(|reply| RouterInput::Command(OperatorCommand::Stop(id), reply)).await;
         if is_recovering {
             // Until the router knew of this command, the start could lift the stop as one that a rollback has brought back.
             self.driver.store_stop(true)?;
+            drop(guard);
             self.driver.sync_log().await;
         }
         Ok(())

@@ -80,9 +80,13 @@ export class ExecutorClient {
     return outcomes;
   }
 
-  /** Applies or lifts this executor's emergency stop. */
+  /** Applies or lifts this executor's emergency stop. A resume fails if another stop arrives meanwhile. */
   async setStopped(isStopped: boolean): Promise<StopState> {
-    return this.#callMethod(Executor.method.setStopped, { isStopped: checkBoolean("isStopped", isStopped) });
+    const request = { isStopped: checkBoolean("isStopped", isStopped), isQuery: !isStopped };
+    const state = await this.#callMethod(Executor.method.setStopped, request);
+    // Only a query returns a nonce. An executor of release 0.5.0 takes it for the resume.
+    const { resumeNonce } = state;
+    return resumeNonce === undefined ? state : this.#callMethod(Executor.method.setStopped, { resumeNonce });
   }
 
   /**

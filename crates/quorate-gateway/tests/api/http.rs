@@ -195,7 +195,7 @@ async fn every_documented_operation_enforces_its_documented_scope() {
         }
     }
     assert_eq!(get_error(&fixture.get("/v2/intents").await), (404, "unknown_path"));
-    assert_eq!(get_error(&fixture.get("/v1/stop").await), (405, "method_not_allowed"));
+    assert_eq!(get_error(&fixture.get("/v1/resume").await), (405, "method_not_allowed"));
 }
 
 #[tokio::test]
@@ -208,7 +208,7 @@ async fn emergency_stop_works_while_the_token_exceeds_its_rate() {
             fixture.post(target, "").await,
             (
                 200,
-                json!({"executor": "us-east-1", "group": "g0", "group_count": 1, "is_stopped": is_stopped, "is_final": false, "quorum_size": 2})
+                json!({"executor": "us-east-1", "group": "g0", "group_count": 1, "is_stopped": is_stopped, "is_final": false, "is_revoked": false, "resume_nonce": null, "quorum_size": 2})
             )
         );
         assert_eq!(fixture.engine.state.borrow().is_stopped, is_stopped);

@@ -4,6 +4,7 @@
 //! sends only while a quorum, itself included, has granted it. Any stopped majority has a member in that quorum, which
 //! confirms its stop only once the holder has acknowledged it or the grant has expired.
 
+use quorate_rules::Incarnations;
 use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 use quorate_wire::{Heartbeat, Phase};
 
@@ -19,6 +20,10 @@ pub(super) struct SendLease {
     end_times_us: [u64; MAX_EXECUTOR_COUNT],
     /// The latest time from which each peer holds a grant of this executor. It is `None` before the first step.
     grant_times_us: Option<[u64; MAX_EXECUTOR_COUNT]>,
+    /// The processes that hold those grants.
+    holders: Incarnations,
+    /// The latest time from which a superseded process holds a grant. It may still run, and its successor cannot speak for it.
+    superseded_grant_us: Option<u64>,
 }
 
 impl SendLease {
@@ -39,6 +44,20 @@ impl SendLease {
         for (grant_us, arrival_us) in grant_times_us.iter_mut().zip(arrival_times_us.into_iter().flatten()) {
             *grant_us = arrival_us.max(*grant_us);
         }
+    }
+
+    /// The caller reports each change before it records the grants to the new process.
+    pub fn record_incarnations(&mut self, incarnations: &Incarnations) {
+        let earlier = std::mem::replace(&mut self.holders, *incarnations);
+        for (index, grant_us) in self.grant_times_us.into_iter().flatten().enumerate() {
+            if earlier.0[index] != incarnations.0[index] {
+                self.superseded_grant_us = self.superseded_grant_us.max(Some(grant_us));
+            }
+        }
+    }
+
+    pub fn have_superseded_grants_expired(&self, now_us: u64) -> bool {
+        self.superseded_grant_us.is_none_or(|grant_us| now_us >= grant_us + MAX_LEASE_US)
     }
 
     pub fn has_grant_expired(&self, now_us: u64, holder: ExecutorIndex) -> bool {

@@ -26,8 +26,27 @@ pub(super) struct Stops {
     expiry_slot: Option<Slot>,
     /// When the last call of the present stop command arrived, unless the stop has been final since.
     command_us: Option<u64>,
+    command_id: Option<StopId>,
     /// Since when that command has waited for each member.
     wait_start_times_us: [Option<u64>; MAX_EXECUTOR_COUNT],
+    /// The stops that were final within `COMMAND_LIFETIME_US`, each with the last such time. Their commands may not know that yet.
+    final_stops: Vec<(StopId, u64)>,
+    /// How many stop calls and stop ids this process has learned of.
+    change_count: u64,
+    /// The driver has failed to store the flag of an adopted stop.
+    is_flag_unstored: bool,
+    missed: MissedStops,
+}
+
+/// The stops that a start could not rule out. A lost disk may have held one of them as part of a majority.
+#[derive(Default)]
+struct MissedStops {
+    /// The peers that were not running at the end of the start, and have not been heard active since.
+    unheard: ExecutorSet,
+    /// The stop that each of those has reported.
+    ids: [Option<StopId>; MAX_EXECUTOR_COUNT],
+    /// The peers that were running, if they formed a quorum.
+    running_quorum: ExecutorSet,
 }
 
 impl Stops {
@@ -51,7 +70,10 @@ impl MembershipTracker {
             // A rollback can bring back a stop that was lifted, until the start lifts it again.
             Some(stop)
                 if heartbeat.phase != Phase::Active && self.persistent_state.stops.has_lifted(sender, stop.id) => {}
-            Some(stop) => self.persistent_state.stops.set_stop(sender, stop.id),
+            Some(stop) => {
+                self.stops.change_count += u64::from(self.persistent_state.stops.get_stop(sender) != Some(stop.id));
+                self.persistent_state.stops.set_stop(sender, stop.id);
+            }
             None if heartbeat.phase == Phase::Active => self.persistent_state.stops.lift_stop(sender),
             None => {}
         }
@@ -82,21 +104,47 @@ impl MembershipTracker {
                 && peer.heartbeat.stopped.contains(self.cluster.get_own_index()) == is_stopped
         };
         let awaited = if is_stopped { holders } else { active };
-        awaited.iter().all(|peer| has_acknowledged(&self.peers[peer])).then_some(is_stopped)
+        let has_silent_holder = is_stopped && !self.send_lease.have_superseded_grants_expired(now_us);
+        (!has_silent_holder && awaited.iter().all(|peer| has_acknowledged(&self.peers[peer]))).then_some(is_stopped)
     }
 
-    /// Reports that an operator has stopped this executor. The calls of one command have one `id`.
+    /// Reports that an operator has stopped this executor, and that the driver has stored that. The calls of one command have one
+    /// `id`. A stop is final only with one id on all members, so concurrent commands take turns, the highest id first.
     pub fn handle_stop_command(&mut self, now_us: u64, id: Option<StopId>) {
-        let is_repeated = id.is_some() && id == self.get_own_stop();
-        self.stops.command_us = Some(now_us);
-        if !is_repeated {
+        self.stops.change_count += 1;
+        self.stops.is_flag_unstored = false;
+        // A start may ignore a revoked stop.
+        let id = id.filter(|&id| !self.persistent_state.stops.is_revoked(id));
+        let Stops { command_us, command_id, .. } = self.stops;
+        let is_deferred = command_us.is_some() && command_id > id && command_id == self.get_own_stop();
+        if is_deferred || id.is_some_and(|id| self.was_stop_final(id)) {
+            return;
+        }
+        (self.stops.command_us, self.stops.command_id) = (Some(now_us), id);
+        if id.is_none() || id != self.get_own_stop() {
             self.set_stop_id(id);
         }
     }
 
     pub fn handle_resume_command(&mut self) {
+        (self.stops.missed, self.stops.final_stops) = Default::default();
         self.persistent_state.stops.revoke_known_stops(self.cluster.get_own_index());
         self.append_persistent_state();
+    }
+
+    /// Reports that [`Effect::SetEmergencyStop`] has not reached the disk, so that no stop counts as final through this executor.
+    pub fn handle_stop_write_failure(&mut self) {
+        self.stops.is_flag_unstored = true;
+    }
+
+    /// Returns whether the stop `id` is final, or was so until another command has just replaced it.
+    pub fn was_stop_final(&self, id: StopId) -> bool {
+        self.stops.final_stops.iter().any(|stop| stop.0 == id)
+    }
+
+    /// Returns a value that changes with every stop call, with every stop that a peer reports, and with the process.
+    pub fn get_resume_nonce(&self) -> u64 {
+        self.start.nonce.wrapping_add(self.stops.change_count)
     }
 
     fn get_own_stop(&self) -> Option<StopId> {
@@ -107,13 +155,17 @@ impl MembershipTracker {
     fn set_stop_id(&mut self, id: Option<StopId>) {
         let id = id.unwrap_or(self.start.nonce.wrapping_add(self.log.appended_sequence));
         self.persistent_state.stops.set_stop(self.cluster.get_own_index(), id);
+        self.stops.change_count += 1;
         self.stops.id_sequence = self.append_persistent_state();
     }
 
     /// Keeps the id of this executor's stop in step with the driver's flag, and reports the members that a command lacks.
     pub(super) fn advance_stop(&mut self, now_us: u64) {
+        self.send_lease.record_incarnations(&self.persistent_state.incarnations);
+        self.adopt_missed_stops(now_us);
         if !self.local.is_stopped {
             (self.stops.expiry_slot, self.stops.command_us, self.stops.wait_start_times_us) = Default::default();
+            self.stops.final_stops.clear();
             return self.persistent_state.stops.lift_stop(self.cluster.get_own_index());
         }
         if self.get_own_stop().is_none() {
@@ -128,8 +180,10 @@ impl MembershipTracker {
 
     /// Reports for how long each member has lacked the stop of a command that a majority has, until that is final.
     fn report_awaited_members(&mut self, now_us: u64) {
-        let is_final = self.find_final_stop().is_some();
-        self.stops.command_us.take_if(|command_us| is_final || now_us >= *command_us + COMMAND_LIFETIME_US);
+        let final_id = self.find_final_stop();
+        self.stops.final_stops.retain(|&(id, time_us)| Some(id) != final_id && now_us < time_us + COMMAND_LIFETIME_US);
+        self.stops.final_stops.extend(final_id.map(|id| (id, now_us)));
+        self.stops.command_us.take_if(|command_us| final_id.is_some() || now_us >= *command_us + COMMAND_LIFETIME_US);
         let has_same_stop = |index: ExecutorIndex| self.persistent_state.stops.get_stop(index) == self.get_own_stop();
         let has_majority = self.cluster.members.filter(has_same_stop).len() >= self.cluster.get_quorum_size();
         let is_waiting = self.stops.command_us.is_some() && has_majority;
@@ -143,7 +197,8 @@ impl MembershipTracker {
     }
 
     pub(super) fn create_stop_status(&self) -> Option<StopStatus> {
-        let expiry_slot = self.stops.expiry_slot.filter(|_| self.log.is_synced(self.stops.id_sequence));
+        let is_stored = self.log.is_synced(self.stops.id_sequence) && !self.stops.is_flag_unstored;
+        let expiry_slot = self.stops.expiry_slot.filter(|_| is_stored);
         Some(StopStatus { id: self.get_own_stop().filter(|_| self.local.is_stopped)?, expiry_slot })
     }
 
@@ -179,19 +234,47 @@ impl MembershipTracker {
         let was_lifted = |id| self.iter_replies(0).any(|(_, reply)| reply.stops.has_lifted(own_index, id));
         let is_restored = self.local.is_stopped && self.get_own_stop().is_some_and(was_lifted);
         self.inherit_revocations();
+        let missed = MissedStops { unheard: self.cluster.peers - running, ..MissedStops::default() };
         if running.len() >= self.cluster.get_quorum_size() {
             if is_restored {
                 self.set_stop_flag(false);
             }
+            self.stops.missed = MissedStops { running_quorum: running, ..missed };
             return true;
         }
-        let mut ids = self.list_unrevoked_stops();
-        ids.extend(self.find_partly_resumed_stop().filter(|_| ids.is_empty() && !self.local.is_stopped));
+        let ids = self.select_binding_stops(self.iter_known_stops());
         let is_decided = is_discovery_over || ids.is_empty() && !is_restored;
         if is_decided {
             self.adopt_stops(&ids);
+            self.stops.missed = missed;
         }
         is_decided
+    }
+
+    /// Applies the rule of a start to the peers that it has not heard. A quorum of running peers rules their stops out, until one
+    /// of that quorum has such a stop too: it may have lost its disk as well.
+    fn adopt_missed_stops(&mut self, now_us: u64) {
+        if self.local.is_stopped {
+            return self.stops.missed = MissedStops::default();
+        }
+        let (history, Stops { missed, stopped_peers, .. }) = (&self.persistent_state.stops, &mut self.stops);
+        let get_stop = |peer| history.get_stop(peer).filter(|_| stopped_peers.contains(peer));
+        for peer in missed.unheard.iter() {
+            missed.ids[peer] = get_stop(peer);
+        }
+        missed.unheard =
+            missed.unheard.filter(|peer| !(self.peers[peer].has_current_heartbeat && self.peers[peer].is_active()));
+        let held_ids =
+            self.cluster.peers.iter().filter_map(|peer| missed.ids[peer].filter(|&id| get_stop(peer) == Some(id)));
+        let is_possible = |&id: &StopId| {
+            missed.running_quorum.is_empty() || missed.running_quorum.iter().any(|peer| get_stop(peer) == Some(id))
+        };
+        let ids = Vec::from_iter(held_ids.filter(is_possible));
+        let ids = self.select_binding_stops(ids.into_iter());
+        if !ids.is_empty() {
+            self.stops.changed_us = now_us;
+            self.adopt_stops(&ids);
+        }
     }
 
     /// Applies the stop rule to a join. An active synced member without a stop proves that none is final.
@@ -226,12 +309,16 @@ impl MembershipTracker {
         self.iter_known_stops().filter(|&id| !self.persistent_state.stops.is_revoked(id)).collect()
     }
 
-    /// Returns a revoked stop that a majority with this executor may still have, because the resume has reached only others.
-    fn find_partly_resumed_stop(&self) -> Option<StopId> {
-        self.iter_known_stops().find(|&id| {
+    /// Returns the unrevoked ones of `ids`. Without any, it returns a revoked stop that a majority with this executor may still
+    /// have, because the resume has reached only others.
+    fn select_binding_stops(&self, ids: impl Iterator<Item = StopId>) -> Vec<StopId> {
+        let (revoked, mut binding): (Vec<_>, Vec<_>) = ids.partition(|&id| self.persistent_state.stops.is_revoked(id));
+        let partly_resumed = revoked.into_iter().find(|&id| {
             let resumed = self.persistent_state.stops.find_resumed_executors(id);
             !resumed.contains(self.cluster.get_own_index()) && resumed.len() < self.cluster.get_quorum_size()
-        })
+        });
+        binding.extend(partly_resumed.filter(|_| binding.is_empty() && !self.local.is_stopped));
+        binding
     }
 
     /// Any of `ids` may be the final stop, and a resume that is unknown here may have revoked the others. Several therefore

@@ -25,7 +25,7 @@ pub use id_variants::list_id_variants;
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;
-pub use stop::{ClusterStop, StopCommand, StopReport};
+pub use stop::{ClusterStop, StopCommand, StopReport, create_command_id};
 pub use summary::{GroupKey, OutcomeSummary};
 
 use quorate_client::ExecutorClient;

@@ -1,7 +1,8 @@
 //! The emergency stop on all executors: `quorate stop` and `quorate resume`.
 
+use std::cell::{Cell, RefCell};
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use quorate_api::proto::{SetStoppedRequest, StopState};
 use quorate_api::{ApiError, ErrorCode};
@@ -15,6 +16,14 @@ use quorate_client::{ExecutorClient, Token};
 use quorate_types::GroupId;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// The low bits of a command's id are random, and the others are its Unix time in milliseconds.
+const RANDOM_ID_BITS: u32 = 20;
+
+/// Executors serve concurrent commands by descending id, so the time in it keeps an earlier one from delaying this one.
+pub fn create_command_id() -> u64 {
+    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    time_ms << RANDOM_ID_BITS | rand::random_range(0..1 << RANDOM_ID_BITS)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct StopReport {
@@ -51,14 +60,23 @@ impl ClusterStop {
         StopReport { unconfirmed_groups, ..merged }
     }
 
-    /// Returns false unless the stop of every group is final within `timeout`.
-    pub async fn wait_until_final(&self, timeout: Duration) -> bool {
+    /// Waits for up to `timeout` until the stop of every group is final, and records the result in `report`.
+    pub async fn wait_until_final(&self, timeout: Duration, report: &mut StopReport) {
         let waits = self.0.iter().map(|command| command.repeat_until(timeout, async |_, state| state.is_final));
-        futures::future::join_all(waits).await.into_iter().all(|is_final| is_final)
+        report.is_final = futures::future::join_all(waits).await.into_iter().all(|is_final| is_final);
+        if !report.is_final {
+            report.failures = self.0.iter().flat_map(|command| command.last_failures.take()).collect();
+        }
     }
 }
 
 impl StopReport {
+    /// Returns whether every executor that has not confirmed rejects the token, so that a repetition cannot help.
+    pub fn is_unauthorized(&self) -> bool {
+        let codes = [ErrorCode::Unauthenticated, ErrorCode::MissingScope].map(ErrorCode::to_code);
+        self.failures.iter().all(|failure| codes.contains(&failure.code.as_str()))
+    }
+
     fn merge(mut self, other: Self) -> Self {
         self.is_effective &= other.is_effective;
         self.is_final &= other.is_final;
@@ -75,15 +93,40 @@ pub struct StopCommand {
     /// An executor that rejects the token is called with these, in their order.
     pub previous_tokens: Vec<Token>,
     pub request: SetStoppedRequest,
+    /// Replaces the id of `request` once a resume has revoked that.
+    renewed_id: Cell<Option<u64>>,
+    /// The executors whose last call in [`Self::repeat_until`] has failed.
+    last_failures: RefCell<Vec<ExecutorFailure>>,
 }
 
 impl StopCommand {
+    pub fn new(
+        group: GroupId,
+        executors: Vec<ExecutorClient>,
+        previous_tokens: Vec<Token>,
+        request: SetStoppedRequest,
+    ) -> Self {
+        Self {
+            group,
+            executors,
+            previous_tokens,
+            request,
+            renewed_id: Cell::default(),
+            last_failures: RefCell::default(),
+        }
+    }
+
     async fn call_executor(&self, executor: &ExecutorClient) -> Result<StopState, ApiError> {
-        let mut result = executor.send_stop_request(self.request).await;
+        let renewed_id = self.renewed_id.get();
+        let request = SetStoppedRequest { command_id: renewed_id.or(self.request.command_id), ..self.request };
+        let mut result = executor.send_stop_request(request).await;
         for token in &self.previous_tokens {
             if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::Unauthenticated)) {
-                result = executor.with_token(token).send_stop_request(self.request).await;
+                result = executor.with_token(token).send_stop_request(request).await;
             }
+        }
+        if result.as_ref().is_ok_and(|state| state.is_revoked) && self.renewed_id.get() == renewed_id {
+            self.renewed_id.set(Some(create_command_id()));
         }
         result
     }
@@ -95,8 +138,20 @@ impl StopCommand {
         is_done: impl AsyncFn(&ExecutorClient, StopState) -> bool,
     ) -> bool {
         let call = async |executor: &ExecutorClient| Ok(is_done(executor, self.call_executor(executor).await?).await);
-        let repeat_call = async |executor| {
-            while !call_with_timeout(executor, STOP_TIMEOUT, &call).await.unwrap_or(false) {
+        // The lookup of the host can take longer than a call may, and is repeated only after a failure.
+        let call_until_failure = async |executor: &ExecutorClient| {
+            let resolved = executor.resolve_host().await?;
+            while !call_with_timeout(&resolved, STOP_TIMEOUT, &call).await? {
+                self.last_failures.borrow_mut().retain(|failure| failure.executor != executor.get_name());
+                tokio::time::sleep(REPEAT_INTERVAL).await;
+            }
+            Ok(())
+        };
+        let repeat_call = async |executor: &ExecutorClient| {
+            while let Err(ApiError { code, message, .. }) = call_until_failure(executor).await {
+                let failure = ExecutorFailure { executor: executor.get_name().into(), code: code.into(), message };
+                self.last_failures.borrow_mut().retain(|earlier| earlier.executor != failure.executor);
+                self.last_failures.borrow_mut().push(failure);
                 tokio::time::sleep(REPEAT_INTERVAL).await;
             }
         };

@@ -50,7 +50,7 @@ async fn submit_status_and_explain_report_a_divergent_executor() {
     .await;
     cluster.apply_fault(FaultKind::Kill, "us-east");
     wait_until(async || cluster.run_command(&["status"]).0 == 1).await;
-    assert_eq!(cluster.run_json_command(&["stop"]).1["is_effective"], false);
+    assert_eq!(cluster.run_json_command(&["stop", "--timeout-s=1"]).1["is_effective"], false);
 }
 
 #[tokio::test]
@@ -73,7 +73,7 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
     three_executors.groups[0].executors.truncate(3);
     let ExecutorGroup { name: group, executors } = three_executors.groups[0].clone();
     let request = SetStoppedRequest { is_stopped: true, ..SetStoppedRequest::default() };
-    let command = StopCommand { group, executors, previous_tokens: Vec::new(), request };
+    let command = StopCommand::new(group, executors, Vec::new(), request);
     let failures = command.apply().await.failures;
     assert!(failures.iter().any(|failure| failure.message.contains("3 of the cluster's 5")), "{failures:?}");
     assert_eq!(ClearReport::apply(&three_executors).await.failures, failures);

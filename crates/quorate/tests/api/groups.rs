@@ -118,5 +118,5 @@ async fn commands_cover_every_group_and_report_a_dead_one() {
     assert_eq!((exit_code, &status["groups"][0]["answered_count"]), (1, &json!(0)), "{status}");
     let (exit_code, text) = cluster.run_command(&["outcomes"]);
     assert!(exit_code == 3 && text.contains(&live_id) && text.contains("lacks group g0"), "{text}");
-    assert_command(&cluster, &["stop"], 1, "No majority has confirmed in the groups [g0]");
+    assert_command(&cluster, &["stop", "--timeout-s=1"], 1, "No majority has confirmed in the groups [g0]");
 }

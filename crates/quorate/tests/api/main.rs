@@ -16,3 +16,4 @@ mod health;
 mod intents;
 mod refusals;
 mod spending;
+mod stop_commands;

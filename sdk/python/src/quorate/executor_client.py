@@ -67,8 +67,13 @@ class ExecutorClient:
         return outcomes
 
     async def set_stopped(self, is_stopped: bool) -> StopState:
-        """Applies or lifts this executor's emergency stop."""
-        return await self._call_method("SetStopped", SetStoppedRequest(is_stopped=is_stopped), StopState)
+        """Applies or lifts this executor's emergency stop. A resume fails if another stop arrives meanwhile."""
+        request = SetStoppedRequest(is_stopped=is_stopped, is_query=not is_stopped)
+        state = await self._call_method("SetStopped", request, StopState)
+        # Only a query returns a nonce. An executor of release 0.5.0 takes it for the resume.
+        if not state.HasField("resume_nonce"):
+            return state
+        return await self._call_method("SetStopped", SetStoppedRequest(resume_nonce=state.resume_nonce), StopState)
 
     async def subscribe_outcomes(
         self,

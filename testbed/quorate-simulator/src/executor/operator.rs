@@ -10,6 +10,8 @@ use crate::transaction::FEE_PAYERS;
 
 const FINAL_STOP_POLL_INTERVAL_US: u64 = 10_000;
 const FINAL_STOP_POLL_COUNT: usize = 3_000;
+const RESUME_COPY_COUNT: usize = 4;
+const RESUME_COPY_INTERVAL_US: u64 = 700_000;
 
 impl Process {
     pub fn is_stopped(&self) -> bool {
@@ -26,7 +28,14 @@ impl Process {
         self.spawn(async move |node| {
             let driver = node.get_driver();
             if !is_stopped {
-                return drop(node.resume().await);
+                let nonce = node.read_resume_nonce().await;
+                // The network delivers copies of the call later.
+                let has_resumed = node.resume(Some(nonce)).await.is_ok();
+                for _ in (0..RESUME_COPY_COUNT).filter(|_| has_resumed) {
+                    driver.sleep(RESUME_COPY_INTERVAL_US).await;
+                    _ = node.resume(Some(nonce)).await;
+                }
+                return;
             }
             if node.stop(Some(command_us)).await.is_ok() && driver.is_stopped() {
                 driver.push_output(Output::Stop(StopEvent::Confirmed));
@@ -36,6 +45,15 @@ impl Process {
                     return driver.push_output(Output::Stop(StopEvent::Final { command_us }));
                 }
                 driver.sleep(FINAL_STOP_POLL_INTERVAL_US).await;
+            }
+        });
+    }
+
+    /// Makes one call of the command `id`. The simulated commands' ids are the times at which they began.
+    pub(super) fn repeat_stop(&self, id: StopId) {
+        self.spawn(async move |node| {
+            if node.stop(Some(id)).await.is_ok_and(|is_final| is_final) {
+                node.get_driver().push_output(Output::Stop(StopEvent::Final { command_us: id }));
             }
         });
     }

@@ -6,7 +6,7 @@ use quorate_types::{ExecutorIndex, ExecutorSet, OutcomeStatus, RefusalReason};
 use crate::fixture::*;
 
 /// Stops `targets`, and returns once all have confirmed.
-fn stop_executors(world: &mut World, targets: &[ExecutorIndex]) {
+pub fn stop_executors(world: &mut World, targets: &[ExecutorIndex]) {
     let count_confirmations =
         |world: &World| world.get_history().stop_events.iter().filter(|event| event.2 == StopEvent::Confirmed).count();
     let expected_count = count_confirmations(world) + targets.len();
@@ -333,6 +333,8 @@ fn executor_that_is_refilling_its_disk_confirms_a_stop() {
     await_outcome(&mut world, call);
     restart_executor(&mut world, E, FaultKind::Wipe);
     assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
+    // The start lasts until the confirmation, which waits for the leases that the earlier process may have granted.
+    world.apply_fault(FaultKind::SlowDisk { delay_us: SECOND }.with_targets([E]));
     world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([A, B]));
     stop_executors(&mut world, &[E]);
     assert!(!world.find_active_executors().contains(E));

@@ -44,6 +44,7 @@ mod replacements;
 mod restarts;
 mod retention;
 mod seeds;
+mod stop_commands;
 mod submission;
 mod sweep;
 mod tokens;

@@ -1,0 +1,22 @@
+# One lost disk undid a confirmed stop
+
+**Found by** an independent tester (a model), as `lost_disk_undoes_confirmed_stop`. A, B and C confirmed a stop while D and E were cut off. A lost its disk and started beside D and E. Intents landed, also 20 s after B and C had returned.
+
+**Cause.** A start decided once, and took two silent peers for running ones. The simulator's check of sends was off for the whole of such a run, and for every run with a clone or a replacement.
+
+**Fix.** A start that ends without three running peers applies its rule to each other peer when it first hears that. A start with three running peers does so once one of those three has adopted the same stop, which covers a second lost disk.
+Comparing ids keeps two separate stops of single executors from spreading. A resume ends the rule.
+
+**The check** now excuses an executor only from its uninformed start until 2 s after it has heard a holder, and a cloned or replaced one only from its own confirmation.
+
+**A second bug, by reading for that check.** A clone's heartbeat acknowledged a stop for the original process, which still had a certificate and a lease. A confirmation now also waits for the leases of superseded processes.
+It costs up to 2 s, and only within 2 s after the start of any executor. `executor_that_is_refilling_its_disk_confirms_a_stop` needs a start that outlasts that wait.
+
+**What no rule can fix.** While B and C are silent, A, D and E see exactly a run without a stop in which B and C have crashed and A has lost its disk. That run is within the fault model, and its intents must land. So they land in both.
+Making an empty disk beside two peers wait would break that promise, and would not help against a rollback. The ledger could carry the stop, but here A, B and C did not reach it. `quorate stop` exits with 3 in this case, never with 0.
+The expected failure is `known_issue_lost_disk_suspends_a_stop_while_its_other_holders_are_silent`.
+
+With two lost disks, a restart of the first before a holder returns still loses the stop: it then counts the second as running, and a holder looks like an executor that was stopped alone.
+
+**Tests.** `lost_disk_adopts_the_stop_when_another_holder_returns`, `second_lost_disk_adopts_the_stop_after_the_first`, `separate_stops_of_two_executors_do_not_spread_after_a_restart` and
+`clone_does_not_acknowledge_a_stop_for_the_process_that_holds_the_lease`, with the mutations `missed-stop-not-adopted` and `superseded-lease-ignored`.
