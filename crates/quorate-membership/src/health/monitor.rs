@@ -137,6 +137,10 @@ impl HealthMonitor {
         }
         members[own_index].has_matching_quorum = self.landing_evidence.update_evidence(now_us, &input.counts, voters);
         let mut status = evaluate_health(cluster, &members);
+        // A member that was cut off does not know of its removal, and an operator must not count its disk.
+        for index in (tracker.find_departing_members() - view.inactive).iter() {
+            status.conditions[index].insert_if(true, Condition::NotMember);
+        }
         // The peers vote without this executor, but only on a request that reaches them in time.
         if own_excess_us / 2 + cluster.find_quorum_delay_us(view.inactive).unwrap_or(0) > MAX_EXCESS_DELAY_US {
             (status.is_serving, status.is_ready) = (false, false);

@@ -26,6 +26,8 @@ pub(super) struct EpochTracker {
     /// The executors that the next record should leave outside the in-sync set, if this executor needs a record.
     pub proposal: Option<ExecutorSet>,
     endorsed: Option<EpochRecord>,
+    /// The members that recent proposals remove, the number of their epoch, and the slot through which a record may land.
+    proposed_removals: Option<(ExecutorSet, u64, Slot)>,
     /// Since when a recovering peer has proposed a successor of the current epoch.
     peer_proposal_us: Option<u64>,
     published: Option<Membership>,
@@ -59,6 +61,31 @@ impl MembershipTracker {
 
     pub fn is_active_synced_member(&self) -> bool {
         self.phase == Phase::Active && self.is_synced()
+    }
+
+    /// Returns the members that a record may remove although nothing waits for them any more, because it is already sent.
+    pub fn find_departing_members(&self) -> ExecutorSet {
+        let candidate = self.persistent_state.epochs.candidate.map_or(ExecutorSet::EMPTY, |epoch| epoch.record.removed);
+        (candidate | self.find_proposed_removals()) & self.get_members()
+    }
+
+    fn find_proposed_removals(&self) -> ExecutorSet {
+        let is_open = |&(_, number, last_slot): &(_, u64, Slot)| {
+            number == self.persistent_state.epochs.current.record.number && self.local.followed_slot <= last_slot
+        };
+        self.epochs.proposed_removals.filter(is_open).map_or(ExecutorSet::EMPTY, |(members, ..)| members)
+    }
+
+    fn record_proposed_removals(&mut self) {
+        let peers = (self.find_current_peers() - self.silent).iter();
+        let proposals = peers.filter_map(|peer| self.peers[peer].heartbeat.get_extension().proposal);
+        let removed = proposals.chain(self.epochs.proposal).fold(ExecutorSet::EMPTY, |all, removed| all | removed);
+        if !(removed & self.get_members()).is_empty() {
+            // The sender's pin may lead this executor's newest slot.
+            let last_slot = self.local.newest_slot.unwrap_or(0) + 2 * self.cluster.settings.lifetime_slots;
+            let number = self.persistent_state.epochs.current.record.number;
+            self.epochs.proposed_removals = Some((removed | self.find_proposed_removals(), number, last_slot));
+        }
     }
 
     /// Returns a slot through which the ledger has no later epoch than the current one.
@@ -212,6 +239,7 @@ impl MembershipTracker {
         let needs_start_record = self.needs_start_record(now_us) | self.has_overdue_start_record(now_us);
         let is_needed = candidate.is_none() && (needs_start_record || removed != current.record.removed);
         self.epochs.proposal = is_needed.then_some(removed);
+        self.record_proposed_removals();
         let heard = self.cluster.peers - self.silent;
         let has_proposal =
             is_needed || heard.iter().any(|peer| self.peers[peer].heartbeat.get_extension().proposal.is_some());

@@ -82,10 +82,10 @@ impl ClusterStatus {
         let is_serving = |status: &ExecutorStatus| matches!(status.verdict.as_str(), "serving" | "degraded");
         let best = executors.iter().max_by_key(|status| (is_serving(status), status.is_ready, status.quorum_margin));
         let mut problems = best.map(|status| status.problems.clone()).unwrap_or_default();
-        // The best-connected executor may hear two that do not hear each other.
+        // The best-connected executor may hear two that do not hear each other, or not know of its own removal.
         let reports = executors.iter().filter(|status| is_serving(status)).flat_map(|status| &status.problems);
         reports
-            .filter(|problem| problem.code == "unreachable")
+            .filter(|problem| matches!(problem.code.as_str(), "unreachable" | "not_member"))
             .for_each(|problem| merge_problem(&mut problems, problem));
         let summary = GroupStatus {
             name: group.name,

@@ -394,3 +394,27 @@ fn override_fails_without_the_blocks() {
     assert!(!force_recovery(&mut world, to_set(&[A, D, E])));
     assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
 }
+
+#[test]
+fn member_whose_removal_is_under_way_is_a_problem_after_its_partition_has_healed() {
+    let mut world = start_world(create_settings());
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    world.fire_trigger(&Trigger { intent_number: 0, ..create_trigger(A) });
+    world.run_for(SECOND);
+    world.undo_fault(failure);
+    let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 2 * SECOND }.with_targets(ALL));
+    assert!(world.wait_until(20 * SECOND, |world| !world.get_history().ledger.records.is_empty()));
+    world.undo_fault(partition);
+    world.run_for(500 * MS);
+    assert_eq!(get_members(&world, A), to_set(&ALL));
+    let is_reported =
+        |world: &World, index: usize| world.find_health(A).unwrap().conditions[index].contains(Condition::NotMember);
+    assert_eq!(ALL.map(|index| is_reported(&world, index)), [false, false, false, true, true]);
+    world.undo_fault(lag);
+    assert!(world.wait_until(10 * SECOND, |world| get_members(world, D) == to_set(&[A, B, C])));
+    world.run_for(500 * MS);
+    assert!(world.wait_until(60 * SECOND, |world| !is_reported(world, D) && !is_reported(world, E)));
+    assert_eq!(get_members(&world, A), to_set(&ALL));
+    finish_run(&mut world);
+}
