@@ -9,11 +9,13 @@ use quorate_types::ExecutorIndex;
 
 use crate::control::ControlFile;
 use crate::error::{DecodeError, IoContext, Result, StorageError};
-use crate::file::{rename_durably, sync_parent, sync_tree};
+use crate::file::{remove_file, rename_durably, sync_parent, sync_tree};
 use crate::{log, store};
 
 const IDENTITY_FILE_NAME: &str = "identity";
 const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
+/// It exists while [`DataDirectory::format`] is incomplete, and nothing else has opened the directory.
+const FORMATTING_FILE_NAME: &str = "formatting";
 const LEDGER_FILE_NAME: &str = "ledger";
 const LEDGER_MAGIC: [u8; 4] = *b"QRLG";
 
@@ -53,17 +55,34 @@ impl Drop for LockedDirectory {
 }
 
 impl DataDirectory {
-    /// Creates the directory of a new cluster's executor. `path` must be missing or empty.
+    /// Creates the directory of a new cluster's executor. `path` must be missing, empty, or left by an interrupted call.
     pub fn format(path: &Path, cluster_id: [u8; 16], executor_index: ExecutorIndex) -> Result<()> {
-        if path.join(IDENTITY_FILE_NAME).exists() {
+        let marker_path = path.join(FORMATTING_FILE_NAME);
+        if !path.join(IDENTITY_FILE_NAME).exists() {
+            fs::create_dir_all(path).and_then(|()| File::create(&marker_path)).add_context("create", &marker_path)?;
+            sync_parent(&marker_path)?;
+        } else if !marker_path.exists() {
             return Err(StorageError::NotEmpty { path: path.to_owned() });
         }
-        Self::open(path, cluster_id, executor_index)?.write_state(DirectoryState::Formatted)
+        let directory = Self::lock_and_create(path, cluster_id, executor_index)?;
+        directory.write_state(DirectoryState::Formatted)?;
+        directory.remove_formatting_marker()
     }
 
     /// Locks the directory and checks its identity. A missing or wiped directory is created as
     /// [`DirectoryState::Empty`].
     pub fn open(path: &Path, cluster_id: [u8; 16], executor_index: ExecutorIndex) -> Result<Self> {
+        let directory = Self::lock_and_create(path, cluster_id, executor_index)?;
+        directory.remove_formatting_marker()?;
+        Ok(directory)
+    }
+
+    fn remove_formatting_marker(&self) -> Result<()> {
+        let path = self.0.path.join(FORMATTING_FILE_NAME);
+        if path.exists() { remove_file(&path).and_then(|()| sync_parent(&path)) } else { Ok(()) }
+    }
+
+    fn lock_and_create(path: &Path, cluster_id: [u8; 16], executor_index: ExecutorIndex) -> Result<Self> {
         fs::create_dir_all(path).add_context("create", path)?;
         let lock = File::open(path).add_context("open", path)?;
         match lock.try_lock() {

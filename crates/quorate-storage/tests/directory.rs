@@ -109,3 +109,19 @@ fn alarms_are_stored_without_a_new_file() {
         assert_eq!(AlarmRecord::read(&directory).unwrap(), record);
     }
 }
+
+#[test]
+fn interrupted_formatting_resumes_unless_the_directory_was_opened() {
+    for (is_opened, expected) in [(false, DirectoryState::Formatted), (true, DirectoryState::Empty)] {
+        let root = tempfile::tempdir().unwrap();
+        // This file fails the creation of the subdirectories, which follows that of the identity.
+        fs::write(root.path().join("outcomes.tmp"), []).unwrap();
+        assert!(DataDirectory::format(root.path(), CLUSTER_ID, 0).is_err() && root.path().join("identity").exists());
+        fs::remove_file(root.path().join("outcomes.tmp")).unwrap();
+        if is_opened {
+            DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
+        }
+        assert_eq!(DataDirectory::format(root.path(), CLUSTER_ID, 0).is_ok(), !is_opened);
+        assert_eq!(DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap().get_state(), expected);
+    }
+}
