@@ -54,12 +54,14 @@ fn list_values(document: &ClusterDocument) -> BTreeMap<String, Value> {
         filters.as_array_mut().expect("the value is an array").push(json!({"filters": rule.filters}));
     }
     tokens.iter().for_each(|(name, token)| flatten_value(&format!("token.{name}"), token, &mut values));
-    // The groups differ only in their numbers of executors, which never change.
+    // The groups differ only in their numbers of executors, which never change, and in their executors' regions.
     flatten_value("", &json!(document.groups[0].topology), &mut values);
+    values.retain(|key, _| !key.starts_with("moves."));
     for group in &document.groups {
-        for member in &group.executors {
+        for (index, member) in group.executors.iter().enumerate() {
             let key = format!("executor.{}", member.name);
             flatten_value(&key, &json!(member.get_addresses()), &mut values);
+            values.insert(format!("{key}.region"), json!(group.get_region_name(index)));
             values.insert(key + ".peer_public_key", json!(member.peer_public_key));
         }
     }

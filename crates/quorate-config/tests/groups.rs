@@ -71,3 +71,18 @@ fn replacement_changes_only_its_own_entry_of_the_cluster_file() {
     assert_eq!(group.executors[1].peer_address.to_string(), "10.2.1.9:7401");
     assert_eq!(cluster.read_pending_changes().unwrap().changes, []);
 }
+
+#[test]
+fn region_of_a_machine_in_a_later_group_is_listed_and_signed() {
+    let (cluster, directory) = create_cluster(&create_two_group_file());
+    let path = cluster.layout.get_cluster_file_path();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("address = \"10.3.1.1\"\n", "address = \"10.3.1.1\"\nregion = \"us-east\"\n"))
+        .unwrap();
+    let mut directory = ClusterDirectory::open(directory.path()).unwrap();
+    let pending = directory.read_pending_changes().unwrap();
+    let changes = Vec::from_iter(pending.changes.iter().map(ToString::to_string));
+    assert_eq!(changes, [r#"executor.g1-ap-northeast-1.region: "ap-northeast" -> "us-east""#]);
+    directory.save_changes(pending, &[]).unwrap();
+    assert_eq!(directory.get_document().groups[1].get_region_name(2), "us-east");
+}

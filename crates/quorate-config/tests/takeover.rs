@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 
 use common::{CLUSTER_FILE, assert_error, create_cluster};
-use quorate_config::{ClusterDirectory, ClusterDocument, ClusterVersion, KeyAlgorithm, Keypair, Machine};
+use quorate_config::{ClusterDirectory, ClusterDocument, ClusterVersion, KeyAlgorithm, Keypair, LedgerConfig, Machine};
 
 #[test]
 fn successor_keeps_the_upgrade_of_the_superseded_document() {
@@ -102,4 +102,29 @@ fn record_payer_rotation_keeps_the_previous_key_and_rejects_a_used_one() {
     assert_eq!(old_key.get_public_key(), initialized.configs[0].record_payer.address);
     [old_key, new_key].iter().for_each(|key| assert_error(cluster.rotate_record_payer(key), "already used this key"));
     cluster.get_configs().iter().for_each(|config| drop(config.load_record_payer().unwrap()));
+}
+
+#[test]
+fn moved_executor_keeps_no_second_solana_node_of_the_old_machine() {
+    let mut text = format!(
+        "ledger = {{ kind = 'solana', rpc_url = 'http://10.0.0.1', genesis_hash = '{}', first_block_height = 1 }}\n",
+        "1".repeat(32)
+    );
+    text += "regions.main.ledger_rtt_ms = 1\n";
+    for number in 1..=3 {
+        text += &format!("[[regions.main.machines]]\naddress = '10.1.0.{number}'\n");
+        text += &format!(
+            "solana_rpc_url = 'http://10.1.0.{number}:1'\nsolana_fallback_rpc_url = 'http://10.1.0.{number}:2'\n"
+        );
+    }
+    let (_, directory) = create_cluster(&text);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    for (address, expected) in [("10.1.0.1", Some("http://10.1.0.1:2")), ("10.1.0.9", None)] {
+        let solana_rpc_url = Some(format!("http://{address}:1"));
+        cluster
+            .replace_machine("main-1", &Machine { solana_rpc_url, ..Machine::from_address(address.parse().unwrap()) })
+            .unwrap();
+        let LedgerConfig::Solana(solana) = &cluster.get_configs()[0].ledger else { panic!("expected Solana") };
+        assert_eq!(solana.own_fallback_rpc_url.as_deref(), expected);
+    }
 }

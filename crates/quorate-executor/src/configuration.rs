@@ -92,7 +92,12 @@ pub fn load_stored_document(config: ExecutorConfig) -> anyhow::Result<ExecutorCo
         return Ok(config);
     }
     match read_text(&path).map_err(DocumentError::from).and_then(|text| SignedDocument::parse(&text, &key)) {
-        Ok(stored) if config.document.get_lineage().covers(stored.get_id()) => Ok(config),
+        Ok(stored)
+            if config.document.get_lineage().covers(stored.get_id())
+                && config.document.cluster_version >= stored.cluster_version =>
+        {
+            Ok(config)
+        }
         Ok(stored) => Ok(config.with_document(Arc::new(stored))?),
         Err(DocumentError::Invalid(error)) => {
             tracing::error!(%error, path = %path.display(), "the cluster document comes from the peers instead");
@@ -230,6 +235,12 @@ impl Reloader {
             return Err(ConfigError::from_message(format_args!(
                 "cluster document {id} does not descend from {present_id}, which is in force: two copies of the cluster \
                  directory have signed documents; run `quorate apply`"
+            )));
+        }
+        let (version, present_version) = (document.cluster_version.0, self.config.document.cluster_version.0);
+        if version < present_version {
+            return Err(ConfigError::from_message(format_args!(
+                "cluster document {id} has cluster_version={version}, but the logs already have the formats of {present_version}"
             )));
         }
         if document.partition_map != self.config.document.partition_map {

@@ -3,5 +3,5 @@
 mod configuration;
 mod data;
 
-pub use configuration::{MigratedDirectory, migrate_directory, restore_directory};
+pub use configuration::{MigratedDirectory, migrate_directory, read_previous_authorities, restore_directory};
 pub use data::migrate_data_directory;

@@ -251,12 +251,14 @@ fn new_ca_file_rejects_the_certificate_of_every_earlier_release() {
         enable_tls(root, &mut ports);
         run_quorate(root, "migrate", 0);
         assert!(read_files(root).keys().all(|path| !path.ends_with("ca-strict.pem")));
+        // A command also trusts the old authority while it is in this directory, which a bot's machine lacks.
+        fs::rename(root.join("before-0.5.0"), root.join("old")).unwrap();
         let config_path = root.join("executors/east-1/executor.toml");
         let new_file = ExecutorFile { data_dir: root.join("data"), ..ExecutorFile::load(&config_path).unwrap() };
-        let [certificate_file, key_file] = ["certificate.pem", "certificate-key.pem"]
-            .map(|name| root.join("before-0.5.0/executors/east-1").join(name));
+        let [certificate_file, key_file] =
+            ["certificate.pem", "certificate-key.pem"].map(|name| root.join("old/executors/east-1").join(name));
         let old_file = ExecutorFile { api_tls: Some(TlsFiles { certificate_file, key_file }), ..new_file.clone() };
-        for (file, trusting, rejecting) in [(new_file, ".", "before-0.5.0"), (old_file, "before-0.5.0", ".")] {
+        for (file, trusting, rejecting) in [(new_file, ".", "old"), (old_file, "old", ".")] {
             file.save(&config_path).unwrap();
             let mut command = create_command(root, "executor --no-pinning --config executors/east-1/executor.toml");
             let (mut executor, deadline) = (Executor(command.spawn().unwrap()), Instant::now() + TIMEOUT);

@@ -63,6 +63,10 @@ impl ClusterDirectory {
         machine.validate()?;
         self.check_node_change(index, has_moved, &machine)?;
         let (mut file, addresses) = self.plan_addresses(index, &machine);
+        if let LedgerConfig::Solana(solana) = &mut file.ledger {
+            // A second node that only this executor uses belongs to the old machine too, and one own node decides a landing.
+            solana.own_fallback_rpc_url.take_if(|url| has_moved && self.count_node_users(url) == 1);
+        }
         machine.update_ledger(&mut file.ledger)?;
         let authority = self.load_authority()?;
         let secrets = MachineSecrets::generate(&authority, name, addresses)?;
@@ -83,7 +87,10 @@ impl ClusterDirectory {
         }
         let document = self.sign_successor(content, &[])?;
         let config = self.create_config(index, file, &document)?;
-        if machine.solana_rpc_url.is_some() || machine.solana_geyser_url.is_some() {
+        if [&machine.solana_rpc_url, &machine.solana_fallback_rpc_url, &machine.solana_geyser_url]
+            .into_iter()
+            .any(Option::is_some)
+        {
             let mut configs = self.configs.clone();
             configs[index] = config.clone();
             config.check_own_nodes(&configs)?;
@@ -206,6 +213,15 @@ impl ClusterDirectory {
         let ca_pem = authority.create_constrained_pem(&names)?;
         write_text(&self.layout.get_client_ca_path(), &ca_pem)?;
         replace_client_authority(&self.layout, &ca_pem, &ca_pem)
+    }
+
+    /// Returns the number of executors that have `url` as an own Solana node.
+    fn count_node_users(&self, url: &str) -> usize {
+        let is_user = |config: &&ExecutorConfig| {
+            matches!(&config.ledger, LedgerConfig::Solana(solana)
+                if solana.rpc_url == url || solana.own_fallback_rpc_url.as_deref() == Some(url))
+        };
+        self.configs.iter().filter(is_user).count()
     }
 
     /// A Solana node that only this executor uses belongs to the old machine, so a move must name the new one's.

@@ -44,8 +44,8 @@ impl ClusterDirectory {
 
     /// Signs `pending` as a successor of the directory's document and of `superseded`, unless nothing would change.
     pub fn save_changes(&mut self, pending: PendingChanges, superseded: &[SignedDocument]) -> Result<(), ConfigError> {
-        let PendingChanges { changes, content, files, new_tokens, .. } = pending;
-        let is_unchanged = changes.is_empty() && superseded.is_empty();
+        let PendingChanges { content, files, new_tokens, .. } = pending;
+        let is_unchanged = content == ***self.get_document() && superseded.is_empty();
         let document =
             if is_unchanged { self.get_document().clone() } else { self.sign_successor(content, superseded)? };
         let configs = files.into_iter().enumerate().map(|(index, file)| self.create_config(index, file, &document));

@@ -53,6 +53,14 @@ pub fn migrate_directory(root: &Path) -> Result<MigratedDirectory> {
     })
 }
 
+/// Returns the `ca.pem` that the directory of `client_config_path` had before the migration, while that is kept. The earlier
+/// release presents that authority's certificates until its executors are stopped.
+pub fn read_previous_authorities(client_config_path: &Path) -> Option<String> {
+    let client_directory = client_config_path.canonicalize().ok()?.parent()?.to_owned();
+    let root = client_directory.parent()?.parent()?;
+    fs::read_to_string(root.join(PREVIOUS).join(client_directory.strip_prefix(root).ok()?).join("ca.pem")).ok()
+}
+
 /// Puts the old files back, so that the earlier release can start. `check_executors` must fail if one runs with the new files.
 pub fn restore_directory(root: &Path, check_executors: impl FnOnce(&ClusterDirectory) -> Result<()>) -> Result<()> {
     let (_lock, layout) = (lock_directory(root)?, ClusterLayout::new(root)?);

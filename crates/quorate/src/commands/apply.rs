@@ -69,11 +69,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_line(format_args!("Copy executors/{name} to its machine and restart it."))?;
     }
     distribution.add_members(&cluster, cluster.get_document().iter_members())?;
-    let exit_code = distribution.distribute_document(cluster.get_document(), &arguments.timeout).await?;
-    if exit_code == ExitCode::SUCCESS {
-        cluster.get_configs().iter().try_for_each(|config| cluster.end_replacement(&config.name))?;
-    }
-    Ok(exit_code)
+    distribution.distribute_document(cluster.get_document(), &arguments.timeout).await
 }
 
 fn check_increases(keys: &[String], is_allowed: bool) -> anyhow::Result<()> {

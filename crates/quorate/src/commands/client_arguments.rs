@@ -80,9 +80,15 @@ impl ClientArguments {
     }
 }
 
-/// Reads the client.toml `path`, and adds the earlier URLs at which executors may still run after `quorate apply`.
+/// Reads the client.toml `path`. Adds the URLs and the authority that executors keep until their restart after `quorate apply`
+/// or `quorate migrate`.
 pub fn load_operator_options(path: &Path) -> anyhow::Result<ClientOptions> {
     let mut options = ClientOptions::load(path)?;
+    if let Some((ca_pem, previous_pem)) =
+        options.ca_pem.as_mut().zip(quorate_migration::read_previous_authorities(path))
+    {
+        *ca_pem += &format!("\n{previous_pem}");
+    }
     // An unreadable list must not prevent a stop.
     match quorate_config::load_previous_endpoints(path) {
         Ok(endpoints) => options.endpoints.extend(endpoints),
@@ -105,4 +111,21 @@ fn read_client_config_path(data_dir: &Path) -> anyhow::Result<PathBuf> {
     let file: ClusterFile = serde_json::from_str(&quorate_config::read_text(&path)?)
         .with_context(|| format!("invalid {}", path.display()))?;
     Ok(file.client_config)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_config::{ClusterPlan, initialize_cluster, write_text};
+
+    use super::*;
+
+    #[test]
+    fn command_trusts_the_authority_from_before_a_migration_while_the_old_files_are_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let plan = ClusterPlan::parse(include_str!("../../../../deploy/cluster.toml")).unwrap();
+        let path = initialize_cluster(&plan, directory.path()).unwrap().layout.get_client_config_path("operator");
+        let ca_pem = load_operator_options(&path).unwrap().ca_pem.unwrap();
+        write_text(&directory.path().join("before-0.5.0/clients/operator/ca.pem"), "previous").unwrap();
+        assert_eq!(load_operator_options(&path).unwrap().ca_pem, Some(ca_pem + "\nprevious"));
+    }
 }

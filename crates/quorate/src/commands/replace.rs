@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The new machine's Solana node. Required if no other executor uses the old machine's.
     #[arg(long, value_name = "URL")]
     solana_rpc_url: Option<String>,
+    /// The new machine's second Solana node. Without it, a move removes one that no other executor uses.
+    #[arg(long, value_name = "URL")]
+    solana_fallback_rpc_url: Option<String>,
     /// The new machine's Yellowstone gRPC server. Required if no other executor uses the old machine's.
     #[arg(long, value_name = "URL")]
     solana_geyser_url: Option<String>,
@@ -55,6 +58,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         listen_address: arguments.listen_address,
         api_host: arguments.api_host,
         solana_rpc_url: arguments.solana_rpc_url,
+        solana_fallback_rpc_url: arguments.solana_fallback_rpc_url,
         solana_geyser_url: arguments.solana_geyser_url,
         ..Machine::from_address(address.clone())
     };

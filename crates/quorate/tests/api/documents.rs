@@ -281,3 +281,16 @@ async fn rejected_apply_leaves_its_document_at_no_executor() {
     assert_apply(copies[1].path(), &["--timeout-s=60"], 1, "another copy of the cluster directory");
     assert_eq!(get_configuration(&cluster, 4).await["document"], first_id.to_string());
 }
+
+#[tokio::test]
+async fn executor_rejects_a_successor_with_a_lower_cluster_version() {
+    let cluster = TestCluster::start().await;
+    let (copy, first_id) = (copy_cluster_directory(&cluster), cluster.open_directory().get_document().get_id());
+    ClusterDirectory::open(copy.path())
+        .unwrap()
+        .set_cluster_version(quorate_config::ClusterVersion::OLDEST, 0)
+        .unwrap();
+    wait_until(async || run_apply(copy.path(), &["--timeout-s=0"]).1.contains("the logs already have the formats"))
+        .await;
+    assert_eq!(get_configuration(&cluster, 0).await["document"], first_id.to_string());
+}

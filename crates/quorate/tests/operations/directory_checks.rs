@@ -250,3 +250,15 @@ async fn wait_until_synced(deployment: &Deployment) {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn migration_is_not_undone_while_an_executor_runs_with_its_files() {
+    let deployment = Deployment::start().await;
+    fs::create_dir(deployment.get_path("cluster/before-0.5.0")).unwrap();
+    // The operator's machine does not have the executors' data directories.
+    for name in EXECUTOR_NAMES {
+        let path = deployment.get_path(&format!("cluster/executors/{name}/executor.toml"));
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("/var/", "/remote/")).unwrap();
+    }
+    assert_rejected(&deployment, "migrate --undo", "cannot read the migrated data of ");
+}

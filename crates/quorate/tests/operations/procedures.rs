@@ -34,6 +34,8 @@ async fn replaced_machine_catches_up_and_the_old_one_is_refused() {
     // The new machine does not run yet, so this ends like an interrupted command.
     deployment.interrupt_quorate(&format!("{command} --wait --timeout-s=60"), "is in force");
     let peer_key = read_peer_key(&deployment);
+    // Another change meanwhile does not end the replacement.
+    deployment.run_quorate("apply --timeout-s=60");
 
     // The old machine boots again, with its old keys and disk.
     deployment.start_executor(INDEX);
