@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use quorate_ledger::{LedgerIdentity, Subscription};
 use quorate_rules::{ExpectedLedger, LedgerMismatch};
-use quorate_storage::{DataDirectory, OutcomeStore};
+use quorate_storage::{DataDirectory, DirectoryState, OutcomeStore};
 use quorate_transaction::Hash;
 use quorate_types::{OutcomeStatus, Signature, Slot};
 
@@ -68,9 +68,10 @@ impl LedgerState {
     }
 
     /// Fails if an earlier cluster has used a fee payer. It precedes the first state and the stored identity, so a new
-    /// directory casts no vote until it has passed once.
+    /// cluster's directory casts no vote until it has passed once. An empty directory starts only from those that have.
     fn check_earlier_intents(&self) -> anyhow::Result<()> {
-        let Some(solana) = self.get_solana() else { return Ok(()) };
+        let is_formatted = self.identity.directory.get_state() == DirectoryState::Formatted;
+        let Some(solana) = self.get_solana().filter(|_| is_formatted) else { return Ok(()) };
         let subscribe = |_| {
             let identity = self.connection.subscribe_state()?.identity;
             solana.check_earlier_intents()?;

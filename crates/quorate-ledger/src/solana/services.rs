@@ -8,7 +8,6 @@ use quorate_types::{ExecutionError, IntentKey, Slot};
 use tokio::sync::broadcast::error::RecvError;
 
 use super::blocks::BlockSource;
-use super::earlier_intents::check_fee_payer;
 use super::pool::MAX_ACCOUNTS_PER_CALL;
 use super::rate_limiter::RateLimiter;
 use super::rpc::create_error;
@@ -192,12 +191,11 @@ impl SolanaConnection {
 
 /// Cold starts, audits and fallbacks.
 impl SolanaConnection {
-    /// Fails with [`LedgerError::Unusable`] if one of the settings' `unused_fee_payers` has paid for an intent before the
-    /// cluster's first block.
+    /// Calls [`Self::check_fee_payer`] for the settings' `unused_fee_payers`, and the blocks before the cluster's first.
     pub fn check_earlier_intents(&self) -> Result<(), LedgerError> {
         let check_fee_payers = async || {
             for fee_payer in &self.settings.unused_fee_payers {
-                check_fee_payer(&self.pool, fee_payer, self.settings.first_block_height).await?;
+                self.ask_all_nodes(fee_payer, self.settings.first_block_height).await?;
             }
             Ok(())
         };

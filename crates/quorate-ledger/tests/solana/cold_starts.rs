@@ -1,5 +1,7 @@
 //! Which blocks of a long downtime a recovery reads.
 
+mod fee_payer_history;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use quorate_ledger::{Balance, ChainFeed, LedgerError};
@@ -226,6 +228,7 @@ fn only_an_intent_that_the_fee_payer_paid_for_below_the_first_height_is_an_earli
             vec![json!({"address": WATCHED.to_string(), "bytes": BASE64_STANDARD.encode(bytes)})]
         };
         let mut chain = fixture.chain.lock();
+        chain.transactions.insert(10, fee_payer_history::create_funding(WATCHED, 0));
         chain.transactions.extend((100..110).map(|height| (height, create_entries(WATCHED, false))));
         chain.transactions.extend((250..270).map(|height| (height, create_entries(WATCHED, true))));
         chain.transactions.insert(height, create_entries(fee_payer, is_intent));

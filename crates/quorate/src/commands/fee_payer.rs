@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use quorate_api::proto::{Configuration, ExecutorStatus, FeePayerStatus};
-use quorate_config::PublicKey;
+use quorate_config::{ExecutorConfig, LedgerConfig, PublicKey};
 
 use super::client_arguments::load_operator_options;
 use super::cluster_arguments::ClusterArguments;
@@ -26,7 +26,13 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Operation {
     /// Add a key that pays for the requests that name it.
-    Add(KeySource),
+    Add {
+        #[command(flatten)]
+        source: KeySource,
+        /// Imports a key that an earlier cluster may have used. This cluster would land that one's ids again.
+        #[arg(long)]
+        forget_ids: bool,
+    },
     /// Schedule a key to become the default, on all executors at the same pinned slot.
     SetDefault {
         address: PublicKey,
@@ -99,11 +105,27 @@ fn check_new_default(statuses: &[ExecutorStatus], address: &str) -> anyhow::Resu
     check_fee_payers(statuses, &expected, |key| key.address == address && key.is_funded.unwrap_or(!has_balances))
 }
 
+/// Fails if another cluster on Solana may have used the key at `address`. It asks the nodes of the executor of `config`.
+fn check_imported_key(config: &ExecutorConfig, address: PublicKey) -> anyhow::Result<()> {
+    let LedgerConfig::Solana(solana) = &config.ledger else { return Ok(()) };
+    let mut own_keys = Vec::from_iter(config.load_retired_fee_payers()?.into_iter().map(|(key, _)| key));
+    own_keys.extend(config.fee_payers.iter().map(|entry| entry.address));
+    if solana.forget_ids || own_keys.contains(&address) {
+        return Ok(());
+    }
+    let connection = quorate_executor::connect_ledger(config)?;
+    let result = connection.as_solana().expect("the ledger is Solana").check_fee_payer(&address.0.into(), u64::MAX);
+    result.context("the key was not added; --forget-ids skips this check")
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut cluster = arguments.cluster.open_directory()?;
     match arguments.operation {
-        Operation::Add(source) => {
+        Operation::Add { source, forget_ids } => {
             let keypair = source.load_or_generate_keypair()?;
+            if source.is_imported() && !forget_ids {
+                check_imported_key(&cluster.get_configs()[0], keypair.get_public_key())?;
+            }
             cluster.add_fee_payer(&keypair)?;
             print_line(format_args!("Added fee payer {}\n{NEXT_STEP}.", keypair.get_public_key()))?;
         }

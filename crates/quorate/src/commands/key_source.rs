@@ -12,6 +12,10 @@ pub struct KeySource {
 }
 
 impl KeySource {
+    pub fn is_imported(&self) -> bool {
+        self.key_file.is_some()
+    }
+
     pub fn load_or_generate_keypair(&self) -> anyhow::Result<Keypair> {
         let imported = self.key_file.as_ref().map(|path| Keypair::load(KeyAlgorithm::Ed25519, path)).transpose()?;
         Ok(imported.unwrap_or_else(|| Keypair::generate(KeyAlgorithm::Ed25519)))
