@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorate_membership::{MembershipTracker, RecoveryWait};
-use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
 use quorate_wire::{HealthStatus, NodeState};
 use rand::Rng;
 
@@ -12,7 +12,7 @@ use crate::environment::{Environment, Event, MachineIndex, ProcessId, to_executo
 use crate::executor::{Clock, Disk, Input, Process};
 use crate::fault::compute_conditions;
 use crate::replacements::Replacement;
-use crate::{Fault, FaultKind, History, MS, Settings, StopEvent, Trigger};
+use crate::{Fault, FaultKind, History, MS, RollbackScope, Settings, StopEvent, Trigger};
 
 /// How often [`World::wait_until`] evaluates its condition.
 const POLL_INTERVAL_US: u64 = 10 * MS;
@@ -389,6 +389,18 @@ impl World {
     pub fn wipe_disk(&mut self, target: ExecutorIndex) {
         self.damaged.insert(target);
         self.damage_disk(target, FaultKind::Wipe);
+    }
+
+    /// Restores a snapshot on the stopped executor `target`, also beyond the fault model.
+    pub fn restore_backup(&mut self, target: ExecutorIndex, snapshot_index: usize) {
+        self.damaged.insert(target);
+        self.damage_disk(target, FaultKind::Rollback { snapshot_index, scope: RollbackScope::Everything });
+    }
+
+    /// Tells the processes that have just started that the second fee payer was retired in `slot`, as their files do.
+    pub fn list_retired_fee_payer(&mut self, slot: Slot) {
+        let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
+        processes.for_each(|process| process.list_retired_fee_payer(slot));
     }
 
     /// Returns whether a quorum of disks remains apart from that of `target`, with enough copies of each damaged outcome.

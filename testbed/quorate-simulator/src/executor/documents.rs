@@ -38,6 +38,10 @@ pub(super) fn record_applied_document(environment: &mut Environment, disk: &Disk
 }
 
 impl Process {
+    pub fn list_retired_fee_payer(&mut self, slot: quorate_types::Slot) {
+        self.control.set_retired_fee_payers(vec![(crate::transaction::FEE_PAYERS[1], slot)]);
+    }
+
     pub(super) fn store_download(&self, environment: &mut Environment, bytes: &[u8]) {
         let document = Arc::clone(&environment.history.documents.signed[usize::from(bytes[0])]);
         assert!(document.bytes == bytes, "the download of document {} has other bytes", document.lineage.id);

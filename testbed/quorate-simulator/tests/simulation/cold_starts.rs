@@ -1,5 +1,6 @@
 //! Which disks start a cluster, and what a waiting recovery costs.
 
+mod backups;
 mod missing_volumes;
 
 use quorate_membership::RecoveryWait;
