@@ -18,7 +18,7 @@ It is then the third witness if each landing that it lists is in the store, and 
 The old coverage also took the time of its last block from the fallback, and that time dates refusals and the checkpoint. A gap fill now ends at a block that a peer has reported.
 
 **Tests.** `testbed/quorate-simulator/tests/simulation/fallbacks.rs`, and the five mutations `fallback-*`. Half of the random runs with omitting nodes now have gaps at the other three and a fallback, which may invent landings and records.
-`block_of_a_shared_fallback_is_not_reported_as_confirmed` covers the provisional answers and the end of resends.
+Those runs detect `fallback-landing-ignored` in 4 of the first 1,500 seeds. `block_of_a_shared_fallback_is_not_reported_as_confirmed` covers the provisional answers and the end of resends.
 
 **Cost.**
 
