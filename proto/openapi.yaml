@@ -304,6 +304,11 @@ paths:
       operationId: getReadiness
       summary: Check that a new intent would land. The body has the verdict and the codes of the problems.
       security: []
+      parameters:
+        - name: intact
+          in: query
+          description: Also require that this executor's disk is completely restored, and a quorum of the others.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: >-

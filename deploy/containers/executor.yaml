@@ -52,8 +52,9 @@ spec:
             requests: { cpu: "8", memory: 8Gi }
             limits: { memory: 8Gi }
           # There is no liveness probe, because a restart cannot end a wait for the peers or the ledger.
+          # An eviction can empty a local disk, so a pod is ready only once its own and a quorum of the others are intact.
           readinessProbe:
-            httpGet: { path: /readyz, port: 7400, scheme: HTTPS }
+            httpGet: { path: "/readyz?intact=true", port: 7400, scheme: HTTPS }
             periodSeconds: 1
           securityContext:
             allowPrivilegeEscalation: false

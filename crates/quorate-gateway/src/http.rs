@@ -42,7 +42,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
     Router::new()
         .merge(crate::status_page::create_router())
         .route("/healthz", get(get_liveness))
-        .route("/readyz", get(get_readiness))
+        .route("/readyz", get(crate::readiness::get_readiness))
         .route("/metrics", get(get_metrics))
         .route("/v1/intents", post(submit_intent))
         .route("/v1/intents/{*intent_id}", get(|context, id, query| call_by_id(context, IdOperation::Get, id, query)))
@@ -171,15 +171,6 @@ async fn get_liveness(State(service): State<Arc<Service>>) -> (StatusCode, &'sta
         true => (StatusCode::OK, "ok\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "unresponsive\n"),
     }
-}
-
-/// Probes poll this during every recovery, so its 503 is not counted as an API error.
-async fn get_readiness(State(service): State<Arc<Service>>) -> (StatusCode, String) {
-    let health = service.engine.get_health();
-    let status = if service.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let codes = health.iter_problems().map(|(condition, _)| condition.to_code());
-    let words: Vec<_> = [health.to_verdict()].into_iter().chain(codes).collect();
-    (status, words.join(" ") + "\n")
 }
 
 /// The names of tokens, the caps and the balances need the `read` scope, unless only this machine reaches the API.

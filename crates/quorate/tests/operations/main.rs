@@ -8,5 +8,6 @@ mod bot;
 mod containers;
 mod deployment;
 mod directory_checks;
+mod guide_functions;
 mod procedures;
 mod upgrades;
