@@ -39,6 +39,10 @@ impl ClientArguments {
         Ok(Client::connect(ClientOptions { timeout, ..ClientOptions::load(&self.find_config_path()?)? }).await?)
     }
 
+    pub fn get_dev_directory(&self) -> Option<&PathBuf> {
+        self.data_dir.as_ref()
+    }
+
     fn find_config_path(&self) -> anyhow::Result<PathBuf> {
         match &self.data_dir {
             Some(directory) => read_client_config_path(directory),

@@ -1,17 +1,24 @@
 //! `quorate recover --force`: starts the reachable executors although none is known to have every refusal.
 
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
+use futures::future::join_all;
 use quorate_api::proto::ExecutorStatus;
 use quorate_client::ExecutorClient;
+use quorate_config::ClusterDirectory;
 use quorate_types::GroupId;
 
 use super::client_arguments::ClientArguments;
+use super::cluster_snapshot::ClusterSnapshot;
+use super::distribution::{Distribution, POLLING_INTERVAL};
 use super::stop::{create_command, create_request};
 use crate::reports::call_all;
+
+const DOCUMENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -21,6 +28,12 @@ pub struct Arguments {
     /// the caps forget what only those have counted in the present period.
     #[arg(long, required = true)]
     force: bool,
+    /// The directory that `quorate init` created. Its document replaces the older ones of restored backups.
+    #[arg(long, value_name = "DIR", env = "QUORATE_CLUSTER_DIR", default_value = ".")]
+    cluster_dir: PathBuf,
+    /// Recovers although the cluster directory is lost. The tokens and limits that a backup has can then return.
+    #[arg(long)]
+    without_cluster_dir: bool,
     /// The group to recover, if the cluster has several. The others keep serving.
     #[arg(long, value_name = "NAME")]
     group: Option<GroupId>,
@@ -37,15 +50,48 @@ async fn list_statuses(executors: &[ExecutorClient]) -> Vec<ExecutorStatus> {
     call_all(executors, async |executor| executor.get_status().await).await.0
 }
 
+/// Offers the document of the cluster directory at `root` until each executor that answers has it, or a successor. A start
+/// adopts its sources' documents, so every executor that the override starts then has it.
+async fn offer_document(root: &Path, deadline: Instant) -> anyhow::Result<()> {
+    let cluster = ClusterDirectory::open(root).context("expected --cluster-dir DIR, or else --without-cluster-dir")?;
+    let (mut distribution, document) = (Distribution::new(&cluster)?, cluster.get_document());
+    loop {
+        let snapshot = ClusterSnapshot::collect(&cluster, &mut distribution, |_| true).await?;
+        let lacking = snapshot.replies.iter().filter(|reply| !reply.document.get_lineage().covers(document.get_id()));
+        let lacking = Vec::from_iter(lacking.map(|reply| &reply.target));
+        if lacking.is_empty() && !snapshot.replies.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "nothing was forced, because the executors lack document {} of {}: {:?}; see `quorate apply`",
+            document.get_id(),
+            root.display(),
+            Vec::from_iter(lacking.iter().map(|target| &target.name))
+        );
+        join_all(lacking.iter().map(|target| target.offer_document(document))).await;
+        tokio::time::sleep(POLLING_INTERVAL).await;
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { client, timeout_s, group, .. }: Arguments) -> anyhow::Result<ExitCode> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { client, timeout_s, group, cluster_dir, without_cluster_dir, .. } = arguments;
+    // The operator's token may be newer than the backups too.
+    if !without_cluster_dir {
+        let root = client.get_dev_directory().unwrap_or(&cluster_dir);
+        offer_document(root, Instant::now() + Duration::from_secs(timeout_s).min(DOCUMENT_TIMEOUT)).await?;
+    }
     let mut groups = client.discover_groups().await?.groups;
     let names = Vec::from_iter(groups.iter().map(|group| group.name));
     groups.retain(|own| group.is_none_or(|name| name == own.name));
     ensure!(groups.len() == 1, "--group: expected one of {names:?}");
     let mut command = create_command(&client, groups, create_request(true)).0.remove(0);
     let statuses = list_statuses(&command.executors).await;
-    if let Some(member) = statuses.iter().find(|status| is_synced_member(status)) {
+    // A quorum of empty directories waits also beside an active member.
+    let waiting_count = statuses.iter().filter(|status| status.recovery_wait().contains("`quorate recover")).count();
+    let has_waiting_quorum = statuses.iter().any(|status| waiting_count >= status.quorum_size as usize);
+    if let Some(member) = statuses.iter().find(|status| is_synced_member(status) && !has_waiting_quorum) {
         bail!("{} is an active member with every refusal, so the others start without an override", member.name);
     }
     let reachable_count = statuses.len();

@@ -106,6 +106,8 @@ impl Supervisor {
             {
                 // The node cannot serve the first block after the warp, whose parent it lacks.
                 (solana.genesis_hash, solana.first_block_height) = (genesis_hash, height + 1);
+                // A new ledger has had no earlier cluster, but no node can show that for the mint across the warp.
+                solana.forget_ids = true;
                 executor.config.save(&self.directory.get_executor_config_path(&executor.config.name))?;
             }
         }
