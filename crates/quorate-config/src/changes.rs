@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use quorate_wire::ClusterVersion;
 use serde_json::{Map, Value, json};
 
 use crate::document::ClusterDocument;
 use crate::tokens::TokenRecord;
+
+/// Before it, an executor may build the accepted requests of a revoked token, with whatever limits remain.
+const TOKEN_CHECK_VERSION: ClusterVersion = ClusterVersion(9);
 
 /// A value is `None` where its key is absent.
 #[derive(Clone, Debug, PartialEq)]
@@ -82,7 +86,11 @@ impl ClusterDocument {
 
     /// Returns the keys by which `newer` permits a bot anything that this document does not.
     pub fn list_increases(&self, newer: &Self) -> Vec<String> {
-        let mut keys = self.limits.list_increases(&newer.limits, newer.tokens.list_names());
+        let mut names = newer.tokens.list_names();
+        if self.cluster_version < TOKEN_CHECK_VERSION {
+            names.extend(self.limits.tokens.keys().map(String::as_str));
+        }
+        let mut keys = self.limits.list_increases(&newer.limits, names);
         let old_grants = self.tokens.list_grants();
         for grant in newer.tokens.list_grants() {
             let key = format!("token.{}", grant.name);

@@ -16,6 +16,9 @@ use crate::keys::PublicKey;
 use crate::tokens::{TokenHash, TokenSet};
 use crate::topology::Topology;
 
+/// The first version whose documents may have `max_period_span_s`.
+const PERIOD_SPAN_VERSION: ClusterVersion = ClusterVersion(9);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterDocument {
@@ -30,6 +33,9 @@ pub struct ClusterDocument {
     pub groups: Vec<Group>,
     pub partition_map: PartitionMap,
     pub limits: Limits,
+    /// See [`Self::find_max_period_span`]. Only a document with caps has it, and only if its parents know theirs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_period_span_s: Option<u64>,
     pub tokens: TokenSet,
     /// `[[ledger.watch]]`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -141,6 +147,7 @@ impl ClusterDocument {
             ancestors: Vec::new(),
             partition_map: PartitionMap::from_group_count(groups.len()),
             groups,
+            max_period_span_s: limits.has_caps().then_some(limits.period_s),
             limits,
             tokens,
             watch_rules: Vec::new(),
@@ -163,6 +170,23 @@ impl ClusterDocument {
         self.tokens.validate()?;
         self.tokens.check_limits(&self.limits)?;
         self.limits.validate().map_err(ConfigError::from_message)
+    }
+
+    /// See [`quorate_types::PeriodCaps::max_period_span_s`]. It is zero without caps.
+    pub fn find_max_period_span(&self) -> Option<u64> {
+        let span_s = if self.limits.has_caps() { self.max_period_span_s } else { Some(0) };
+        span_s.filter(|_| self.cluster_version >= PERIOD_SPAN_VERSION)
+    }
+
+    /// Sets `max_period_span_s` for a successor of `parents`.
+    pub(crate) fn inherit_period_span<'a>(&mut self, mut parents: impl Iterator<Item = &'a Self>) {
+        let period_s = self.limits.period_s;
+        let span_s = parents.try_fold(period_s, |max_span_s, parent| {
+            let added_s = if parent.limits.period_s == period_s { 0 } else { period_s };
+            Some(max_span_s.max(parent.find_max_period_span()?.saturating_add(added_s)))
+        });
+        self.max_period_span_s =
+            span_s.filter(|_| self.limits.has_caps() && self.cluster_version >= PERIOD_SPAN_VERSION);
     }
 
     pub fn get_versions(&self) -> VersionSchedule {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quorate_transaction::{SignerSecret, SigningKey, StrategyRegistry, TransactionBuilder};
-use quorate_types::{ExecutorIndex, Ownership};
+use quorate_types::{ExecutorIndex, Ownership, TokenId};
 use rustls::pki_types::CertificateDer;
 
 use crate::AuthorityKey;
@@ -184,7 +184,13 @@ impl ExecutorConfig {
         let schedule =
             self.fee_payers.iter().filter_map(|entry| Some((entry.default_from_slot?, entry.address.0.into())));
         let Settings { lifetime_slots, max_blockhash_age, .. } = self.settings;
+        let tokens = &self.document.tokens;
+        let valid = tokens.list_names().into_iter().map(TokenId::from_name).collect();
+        let revoked = tokens.revoked_names.iter().map(|name| TokenId::from_name(name)).collect();
         TransactionBuilder::new(fee_payers, lifetime_slots, max_blockhash_age, self.document.limits.clone(), registry)
+            .map(|builder| {
+                builder.with_tokens(valid, revoked).with_max_period_span(self.document.find_max_period_span())
+            })
             .map(|builder| builder.with_memo_cost(matches!(self.ledger, LedgerConfig::Solana(_))))
             .and_then(|builder| builder.with_default_schedule(schedule.collect()))
             .and_then(|builder| builder.with_signer_secret(signer_secret).with_authorities(authorities))

@@ -147,6 +147,8 @@ impl<D: Driver> Node<D> {
             let advance_sums = move |meter: &SpendingMeter, accounts: &mut Accounts| {
                 sums.advance_accounts(accounts, slots, is_read, watermark, now_us);
                 accounts.publish_unsummed(&sums.landings);
+                accounts.refresh_periods();
+                meter.publish_checks(accounts);
                 meter.publish_usage(accounts);
                 sums
             };

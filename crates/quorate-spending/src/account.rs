@@ -5,7 +5,7 @@ use quorate_wire::LandedSum;
 
 use crate::allocator::Allocator;
 use crate::comparison::Comparison;
-use crate::range_set::{RangeMultiset, RangeSet, Units, count_units, subtract_ranges};
+use crate::range_set::{ALL_UNITS, RangeMultiset, RangeSet, Units, count_units, subtract_ranges};
 use crate::start_check::AccountCheck;
 
 #[derive(Default)]
@@ -21,6 +21,8 @@ pub struct Account {
     pub undecided: RangeMultiset,
     /// `None` if a charge is unknown.
     pub sum: Option<LandedSum>,
+    /// How many of the highest units below a lowered maximum make up for the used ones above them.
+    withheld_count: u64,
     pub allocator: Allocator,
     pub comparison: Comparison,
     pub check: AccountCheck,
@@ -79,6 +81,30 @@ impl Account {
         let has_room = |used_count| maximum.checked_sub(amount).is_some_and(|max_count| used_count <= max_count);
         has_room(self.spent.get_unit_count().saturating_add(self.reserved.as_set().get_unit_count()))
             || has_room(self.spent.get_unit_count()) && has_room(self.count_used_units())
+    }
+
+    /// Returns the end of the units that a claim may name.
+    pub fn get_unit_limit(&self, maximum: u64) -> u64 {
+        maximum.saturating_sub(self.withheld_count)
+    }
+
+    /// Sets the limit so that the units below it and the used ones above it, here or at a peer, number at most `maximum`.
+    /// [`Self::has_room`] bounds only one executor's share of the claims that changing quorums grant.
+    pub fn refresh_unit_limit(&mut self, maximum: u64) {
+        let sets = || [&self.spent, self.reserved.as_set()].into_iter().chain(self.comparison.iter_spent_by_peers());
+        if !sets().any(|set| set.intersects_range(&(maximum..ALL_UNITS.end))) {
+            self.withheld_count = 0;
+            return;
+        }
+        let used = RangeSet::find_common(sets(), 1, ALL_UNITS);
+        let find_limit = |mut free_count: u64| {
+            subtract_ranges(std::iter::once(ALL_UNITS), used.iter()).find_map(|free| {
+                let limit = (free_count < count_units(&free)).then(|| free.start + free_count);
+                free_count = free_count.saturating_sub(count_units(&free));
+                limit
+            })
+        };
+        self.withheld_count = maximum - maximum.checked_sub(used.get_unit_count()).and_then(find_limit).unwrap_or(0);
     }
 
     /// Returns the amount that no release can free.

@@ -130,7 +130,7 @@ impl Accounts {
     /// Returns the values of the cap that has the least room for `charge`.
     pub fn describe_shortage(&self, charge: &Charge) -> String {
         let describe_amount = |(id, amount): (AccountId, u64)| {
-            let (cap, account) = (self.caps.get(&id.cap)?, self.by_id.get(&id));
+            let (cap, account) = (self.find_cap(id.cap)?, self.by_id.get(&id));
             let spent = account.map_or(0, Account::count_spent_units);
             let reserved = account.map_or(0, Account::count_used_units).saturating_sub(spent);
             let text = format!(
@@ -160,7 +160,9 @@ impl Accounts {
                 let later_count = 2 * (charge.amounts.len() - index - 1);
                 let max_range_count = Claim::MAX_RANGE_COUNT.checked_sub(claimed.len() + later_count)?;
                 let (maximum, min_peer_count) = (accounts.get_maximum(id.cap), accounts.quorum_size - 1);
-                let (allocator, [spent, reserved], comparison) = accounts.open_account(id)?.split_allocator();
+                let account = accounts.open_account(id)?;
+                let maximum = account.get_unit_limit(maximum);
+                let (allocator, [spent, reserved], comparison) = account.split_allocator();
                 let earlier = earlier.clone().flat_map(Claim::iter_ranges).filter(|entry| entry.0 == id);
                 let mut reusable = RangeSet::from_iter(earlier.map(|(_, range)| range.start..range.end.min(maximum)));
                 for range in reusable.clone().iter() {

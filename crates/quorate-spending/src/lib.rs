@@ -96,12 +96,15 @@ impl SpendingMeter {
     }
 
     /// Replaces the caps, before any build uses them. The units of a cap stay spent and reserved when its maximum changes.
-    pub fn set_caps(&self, PeriodCaps { schedule, caps }: PeriodCaps) {
+    pub fn set_caps(&self, PeriodCaps { schedule, max_period_span_s, caps }: PeriodCaps) {
         self.has_had_caps.fetch_or(!caps.is_empty(), Ordering::Release);
         let mut accounts = self.lock_accounts();
-        accounts.periods.set_schedule(schedule);
-        accounts.caps = caps.into_iter().map(|cap| (cap.budget.to_cap_id(), cap)).collect();
+        accounts.periods.set_schedule(schedule, max_period_span_s);
+        let caps = caps.into_iter().map(|cap| (cap.budget.to_cap_id(), cap)).collect();
+        let earlier_caps = std::mem::replace(&mut accounts.caps, caps);
+        accounts.earlier_caps.extend(earlier_caps);
         accounts.refresh_periods();
+        accounts.refresh_unit_limits();
         self.publish_checks(&accounts);
         self.publish_usage(&accounts);
     }
@@ -177,6 +180,9 @@ pub struct Accounts {
     quorum_size: usize,
     periods: Periods,
     caps: BTreeMap<CapId, Cap>,
+    /// The last value of each cap of an earlier document. It still bounds the builds under that document, which have not
+    /// passed the limits that replace it.
+    earlier_caps: BTreeMap<CapId, Cap>,
     by_id: BTreeMap<AccountId, Account>,
     /// The executor has every landing through this slot. It reserves only for versions that expire later.
     verified_slot: Slot,
@@ -199,6 +205,7 @@ impl Accounts {
             quorum_size: quorate_rules::Quorums::new(executor_count).get_size(),
             periods: Periods::default(),
             caps: BTreeMap::new(),
+            earlier_caps: BTreeMap::new(),
             by_id: BTreeMap::new(),
             verified_slot: 0,
             verified_time_s: 0,
@@ -228,14 +235,28 @@ impl Accounts {
             .then(|| self.by_id.entry(id).or_insert_with(|| Account::new(sum)))
     }
 
-    /// A claim may name a cap that this executor does not have yet, or no longer.
+    fn find_cap(&self, cap: CapId) -> Option<&Cap> {
+        self.caps.get(&cap).or_else(|| self.earlier_caps.get(&cap))
+    }
+
+    /// A claim may name a cap that this executor does not have yet.
     fn get_maximum(&self, cap: CapId) -> u64 {
-        self.caps.get(&cap).map_or(u64::MAX, |cap| cap.maximum)
+        self.find_cap(cap).map_or(u64::MAX, |cap| cap.maximum)
+    }
+
+    fn refresh_unit_limits(&mut self) {
+        for (id, account) in &mut self.by_id {
+            account.refresh_unit_limit(self.caps.get(&id.cap).map_or(u64::MAX, |cap| cap.maximum));
+        }
+    }
+
+    fn is_period_open(&self, id: AccountId) -> bool {
+        self.periods.is_open(id.period_start_s, self.start_check.get_lost_time_s())
     }
 
     /// Returns whether this executor may reserve for a version that expires at `expiry_slot`, in the account `id`.
     fn may_reserve(&self, id: AccountId, expiry_slot: Slot) -> bool {
-        expiry_slot > self.verified_slot && self.periods.is_open(id.period_start_s) && self.is_checked(id)
+        expiry_slot > self.verified_slot && self.is_period_open(id) && self.is_checked(id)
     }
 
     /// Returns the units of an account that no new claim gets here, or `None` if this executor reserves nothing in it.
@@ -263,7 +284,7 @@ impl Accounts {
                     && ranges
                         .iter()
                         .map(|range| range.to_units())
-                        .all(|range| range.end <= maximum && !account.is_used(&range))
+                        .all(|range| range.end <= account.get_unit_limit(maximum) && !account.is_used(&range))
             })
         });
         if is_free {

@@ -1,7 +1,7 @@
 //! The accounts in the log and in a peer's copy. Reservations are recorded with their intents instead.
 
 use itertools::Itertools;
-use quorate_types::{Budget, Slot};
+use quorate_types::{Budget, CapId, Slot};
 use quorate_wire::{AccountId, LandedSum, LogRecord, SpendingLoss, SpendingRecord, SpentUnits, SumPosition};
 
 use crate::range_set::{ALL_UNITS, RangeSet, Units};
@@ -50,6 +50,12 @@ impl Accounts {
         ranges.chunks(MAX_RECORD_RANGE_COUNT).map(to_record).collect()
     }
 
+    /// Returns a record without units, which has only the end of the period of `account`.
+    pub(crate) fn create_end_record(&self, account: AccountId) -> SpendingRecord {
+        let period_end_s = self.periods.get_end_s(account.period_start_s);
+        SpendingRecord::Spent(vec![SpentUnits { account, period_end_s, expiry_slot: 0, ranges: Default::default() }])
+    }
+
     /// Returns records that depend on no earlier one.
     pub fn create_records(&self) -> Vec<SpendingRecord> {
         let spent = self.by_id.iter().flat_map(|(&id, account)| {
@@ -59,6 +65,12 @@ impl Accounts {
             units.iter().map(|range| (id, slot, range)).collect_vec()
         });
         let mut records = self.create_spent_records(spent);
+        let find_account = |period_start_s| {
+            let first = self.by_id.range(AccountId { period_start_s, cap: CapId(0) }..).next();
+            first.map(|(&id, _)| id).filter(|id| id.period_start_s == period_start_s)
+        };
+        let unclaimed = self.periods.iter_unclaimed_starts().filter_map(find_account);
+        records.extend(unclaimed.map(|id| self.create_end_record(id)));
         records.push(SpendingRecord::MinPeriod(self.periods.get_min_start_s()));
         // These records may reach the log after a later loss, so they end none.
         records.extend(Some(self.get_loss()).filter(|&loss| loss != SpendingLoss::None).map(SpendingRecord::Loss));
@@ -91,7 +103,7 @@ impl Accounts {
     fn adopt_units(&mut self, units: &SpentUnits) {
         if let Some(account) = self.open_account(units.account) {
             account.spend_units(units.ranges.iter_ranges(), units.expiry_slot);
-            self.periods.record_spending(units.account.period_start_s, units.period_end_s);
+            self.periods.restore_period(units);
         }
     }
 }

@@ -67,6 +67,7 @@ impl SpendingReporter {
                 account.refresh_candidates(accounts.verified_slot);
             }
             accounts.refresh_periods();
+            accounts.refresh_unit_limits();
         }
         let interval_us = match self.cursor {
             Some(_) => REPORT_INTERVAL_US,
@@ -166,13 +167,16 @@ impl Accounts {
         is_recent: bool,
     ) -> Vec<SpendingRecord> {
         let (id, quorum_size) = (page.spent.account, self.quorum_size);
-        let is_checked = self.is_checked(id);
+        let (is_checked, maximum) = (self.is_checked(id), self.get_maximum(id.cap));
         let Some(account) = self.open_account(id) else { return Vec::new() };
         account.avoid_spent_units(page.spent.ranges.iter_ranges(), page.window.clone());
         page.reserved.iter_ranges().for_each(|range| account.allocator.avoid_range(range));
         let common = account.comparison.record_spent_units(peer, page, quorum_size);
         let adopted = if is_checked && page.is_checked { common } else { page.spent.ranges.iter_ranges().collect() };
         let mut new_units = account.adopt_units(&adopted, page.window.clone(), page.spent.expiry_slot);
+        if page.spent.ranges.iter_ranges().any(|range| range.end > maximum) {
+            account.refresh_unit_limit(maximum);
+        }
         let has_ended_check = page.is_checked && account.check.held_for.contains(peer);
         if has_ended_check {
             account.check.held_for.remove(peer);
@@ -184,8 +188,14 @@ impl Accounts {
             let dropped = account.comparison.count_absences(peer, report.verified_slot, page, quorum_size);
             account.drop_units(&dropped);
         }
+        let has_landing = page.sum.is_some_and(|sum| sum.amount > 0);
+        let has_later_end = (has_landing || page.spent.ranges.count_ranges() > 0)
+            && self.periods.record_end(id.period_start_s, page.spent.period_end_s);
         if !adopted.is_empty() {
             self.periods.record_spending(id.period_start_s, page.spent.period_end_s);
+        }
+        if has_landing {
+            self.periods.record_landing(id.period_start_s);
         }
         page.sum.into_iter().for_each(|sum| self.adopt_sum(id, sum));
         if !is_checked && is_recent {
@@ -195,6 +205,8 @@ impl Accounts {
             }
         }
         let expiry_slot = self.by_id[&id].get_spent_slot();
-        self.create_spent_records(new_units.iter().map(|range| (id, expiry_slot, range)))
+        let mut records = self.create_spent_records(new_units.iter().map(|range| (id, expiry_slot, range)));
+        records.extend(has_later_end.then(|| self.create_end_record(id)));
+        records
     }
 }

@@ -54,6 +54,12 @@ pub struct StartCheck {
     lost_time_s: Option<u64>,
 }
 
+impl StartCheck {
+    pub fn get_lost_time_s(&self) -> Option<u64> {
+        self.lost_time_s
+    }
+}
+
 /// What an unchecked executor has from one peer's reports.
 #[derive(Default)]
 struct PeerUnits {
@@ -183,6 +189,8 @@ impl Accounts {
     pub fn activate(&mut self, followed_slot: Slot) -> Option<SpendingRecord> {
         self.start_check.lost_slot = self.start_check.lost_slot.max(followed_slot);
         self.start_check.is_active = true;
+        self.refresh_periods();
+        self.refresh_unit_limits();
         (!self.is_empty() && !self.is_start_checked()).then(|| self.record_loss(SpendingLoss::AnyDisk))
     }
 
@@ -230,7 +238,7 @@ impl Accounts {
             }
         }
         if !has_coverage && !sources.are_sufficient(self.peers, self.quorum_size, self.start_check.loss) {
-            if reporters == self.peers {
+            if reporters == self.peers && self.is_period_open(id) {
                 self.replace_lost_units(id);
             }
             return false;
@@ -266,6 +274,7 @@ impl Accounts {
             (count > 0).then(|| range.start..range.start + count)
         };
         account.spend_units(free.iter().map_while(take_units), 0);
+        self.periods.record_spending(id.period_start_s, 0);
     }
 
     fn has_coverage(&self, id: AccountId) -> bool {

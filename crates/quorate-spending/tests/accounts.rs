@@ -1,5 +1,8 @@
 //! Five executors' accounts, with reports that a test delivers, delays or drops.
 
+#[path = "accounts/periods.rs"]
+mod periods;
+
 use std::ops::Range;
 
 use quorate_rules::{Incarnations, Quorums};
@@ -295,7 +298,11 @@ fn open_reservation_keeps_an_overlapping_period_from_admitting_a_second_cap() {
         let executor = Executor::start(0, 10, 0..5);
         let set_period = |period_s| {
             let caps = vec![Cap { name: "cap".into(), budget: BUDGET, maximum: 10 }];
-            executor.meter.set_caps(PeriodCaps { schedule: quorate_types::PeriodSchedule { period_s }, caps });
+            executor.meter.set_caps(PeriodCaps {
+                schedule: quorate_types::PeriodSchedule { period_s },
+                max_period_span_s: None,
+                caps,
+            });
         };
         set_period(period_s);
         let _open = executor.try_reserve_in_period(start_s..start_s + period_s, 0..1, EXPIRY_SLOT).unwrap();

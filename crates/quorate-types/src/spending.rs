@@ -92,6 +92,9 @@ impl PeriodSchedule {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PeriodCaps {
     pub schedule: PeriodSchedule,
+    /// The sum of the successive values of `period_s` since the last document without caps, unless they are unknown. No later
+    /// claim names a longer period, so that document ends an earlier one also for an executor that has skipped it.
+    pub max_period_span_s: Option<u64>,
     pub caps: Vec<Cap>,
 }
 

@@ -18,7 +18,7 @@ const SWITCH_DELAY_US: u64 = 2 * SECOND;
 
 #[derive(Clone, Debug, Default)]
 pub struct DocumentHistory {
-    /// In the order of signing. The byte at index 0 of each is its index here.
+    /// In the order of signing. The byte at index 0 of each is its index here, and its span of periods follows.
     pub signed: Vec<Arc<HeldDocument>>,
     /// The cap of each of `signed`.
     pub caps: Vec<Option<CapSettings>>,
@@ -36,6 +36,12 @@ pub struct Holding {
     /// When its process started, or when it was last seen not to be a member.
     pub began_us: u64,
     pub document: DocumentId,
+}
+
+/// Returns the `max_period_span_s` of `document`. The first document has no bytes.
+pub(crate) fn read_period_span(document: &HeldDocument) -> Option<u64> {
+    let span_s = u64::from_le_bytes(*document.bytes.get(1..)?.first_chunk()?);
+    (span_s < u64::MAX).then_some(span_s)
 }
 
 impl DocumentHistory {
@@ -75,15 +81,35 @@ impl World {
         let seen = &signed[..signed.len().saturating_sub(is_outdated.into())];
         let parents = Vec::from_iter(seen.iter().map(|document| &document.lineage).chain([&first]));
         let (version, ancestors) = DocumentLineage::compute_successor(&parents);
+        let span_s = self.compute_period_span(seen.len(), versions).unwrap_or(u64::MAX);
         let (index, random) = (signed.len() as u8, &mut self.environment.random);
         let id = DocumentId { version, hash: random.random() };
         let length = 1 + (random.random_range(0..MAX_DOCUMENT_BYTES) >> random.random_range(0..8));
-        let bytes = (0..length).map(|offset| if offset == 0 { index } else { (offset % 251) as u8 }).collect();
+        let bytes = [index]
+            .into_iter()
+            .chain(span_s.to_le_bytes())
+            .chain((9..length).map(|offset| (offset % 251) as u8))
+            .collect();
         let History { documents, cap, .. } = &mut self.environment.history;
         documents.signed.push(Arc::new(HeldDocument { lineage: DocumentLineage { id, ancestors }, versions, bytes }));
         documents.caps.push(*cap);
         self.offer_last_document(targets);
         id
+    }
+
+    /// Returns the `max_period_span_s` of the next document, whose signer has seen `seen_count` signed ones.
+    fn compute_period_span(&self, seen_count: usize, versions: VersionSchedule) -> Option<u64> {
+        let (history, has_span) = (self.get_history(), |version| version >= ClusterVersion(9));
+        let (parent_cap, parent_span_s) = match seen_count.checked_sub(1) {
+            Some(index) => (history.documents.caps[index], read_period_span(&history.documents.signed[index])),
+            None => {
+                let span_s = history.first_cap.map_or(0, |cap| cap.period_s);
+                (history.first_cap, has_span(self.get_settings().cluster_version).then_some(span_s))
+            }
+        };
+        let Some(cap) = history.cap else { return has_span(versions.active).then_some(0) };
+        let is_unchanged = parent_cap.is_some_and(|parent| parent.period_s == cap.period_s);
+        Some(parent_span_s? + if is_unchanged { 0 } else { cap.period_s })
     }
 
     /// Returns the versions of the next document. Only the first one after the initial one changes them.
@@ -107,6 +133,12 @@ impl World {
         if !history.intents.is_empty() {
             history.first_exact_period_s = u64::MAX;
         }
+        self.apply_document(targets, false)
+    }
+
+    /// Calls [`World::apply_document`] for a document without caps.
+    pub fn remove_cap(&mut self, targets: ExecutorSet) -> DocumentId {
+        self.environment.history.cap = None;
         self.apply_document(targets, false)
     }
 

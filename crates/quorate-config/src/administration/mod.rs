@@ -122,6 +122,7 @@ impl ClusterDirectory {
     ) -> Result<Arc<SignedDocument>, ConfigError> {
         let parents = others.iter().chain([&**self.get_document()]).map(SignedDocument::get_lineage);
         (content.version, content.ancestors) = DocumentLineage::compute_successor(&Vec::from_iter(parents));
+        content.inherit_period_span(others.iter().chain([&**self.get_document()]).map(|parent| &**parent));
         SignedDocument::sign(&content, &self.load_authority()?).map(Arc::new)
     }
 

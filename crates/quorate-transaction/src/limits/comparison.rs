@@ -99,7 +99,7 @@ impl Limits {
         keys.into_iter().map(|key| format!("limits.{key}")).collect()
     }
 
-    fn has_caps(&self) -> bool {
+    pub fn has_caps(&self) -> bool {
         let has_own_caps = |limits: &Self| *limits != limits.remove_caps();
         has_own_caps(self) || self.tokens.keys().any(|name| has_own_caps(&self.resolve_token(name)))
     }

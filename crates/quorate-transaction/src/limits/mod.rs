@@ -7,10 +7,10 @@ mod recipients;
 mod settings;
 mod token_batch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use quorate_types::{Budget, Cap, CapId, Charge, PeriodCaps, RefusalReason, Resource, TokenId};
+use quorate_types::{Budget, BuildError, Cap, CapId, Charge, PeriodCaps, RefusalReason, Resource, TokenId};
 pub use settings::{DataPrefix, InstructionPrefixes, Limits, MintLimits, TokenLimits};
 use smallvec::SmallVec;
 use solana_address::Address;
@@ -20,6 +20,7 @@ use self::amounts::{TokenAmount, count_amounts};
 use self::instruction_rules::find_handover;
 use self::recipients::Recipients;
 use self::token_batch::FlatInstructions;
+use crate::build_failure::BuildFailure;
 use crate::programs::COMPUTE_BUDGET_PROGRAM;
 use crate::{ComputeBudget, Rent, SettingsError, ValidationError};
 
@@ -43,11 +44,20 @@ pub(crate) struct Spending {
     pub charge: Charge,
 }
 
+/// The tokens that a cluster document names.
+#[derive(Clone, Debug)]
+pub(crate) struct KnownTokens {
+    pub valid: BTreeSet<TokenId>,
+    pub revoked: BTreeSet<TokenId>,
+}
+
 /// The policy of every token.
 #[derive(Clone, Debug)]
 pub(crate) struct PolicyTable {
     default_policy: Policy,
     token_policies: Vec<(TokenId, Policy)>,
+    /// `None` stands for a builder without a document, for which every token is valid.
+    pub known_tokens: Option<KnownTokens>,
     pub period_caps: PeriodCaps,
 }
 
@@ -78,7 +88,20 @@ impl PolicyTable {
             .collect();
         let schedule = quorate_types::PeriodSchedule { period_s: limits.period_s };
         let default_policy = create_policy(None, limits);
-        Ok(Self { default_policy, token_policies, period_caps: PeriodCaps { schedule, caps } })
+        let period_caps = PeriodCaps { schedule, max_period_span_s: None, caps };
+        Ok(Self { default_policy, token_policies, known_tokens: None, period_caps })
+    }
+
+    /// Fails unless these are the limits of `token`. Those of any other may be in an older or in a newer document, so the
+    /// default policy must not stand in for them. The executor abstains until it has the newer one.
+    pub fn check_token(&self, token: Option<TokenId>) -> Result<(), BuildFailure> {
+        match token.zip(self.known_tokens.as_ref()).filter(|(token, known)| !known.valid.contains(token)) {
+            None => Ok(()),
+            Some((token, known)) if known.revoked.contains(&token) => {
+                Err(ValidationError::new(RefusalReason::ActionNotAllowed, "the request's token is revoked").into())
+            }
+            Some(_) => Err(BuildError::SlotUnavailable.into()),
+        }
     }
 
     /// Sets the period of `charge` by the possible times of the pinned block. Returns false if they are in several.

@@ -39,7 +39,7 @@ pub struct MessageBuilder {
     signers: Signers,
     lifetime_slots: Slot,
     max_blockhash_age: Slot,
-    policies: PolicyTable,
+    pub(crate) policies: PolicyTable,
     registry: StrategyRegistry,
     /// The ledger runs the Memo program, which the simulated one does not.
     pub(crate) has_memo_cost: bool,
@@ -188,6 +188,7 @@ impl MessageBuilder {
         if state.get_slot() != request.pinned_slot {
             return Err(BuildError::SlotUnavailable.into());
         }
+        self.policies.check_token(request.token)?;
         let body = BodyView::parse(&request.body)?;
         let mut resolved = self.resolve_body(&body, request.pinned_slot, request.token, is_temporary_signer)?;
         let ResolvedBody { strategy, fee_payer, .. } = resolved;

@@ -2,7 +2,7 @@
 
 use quorate_transaction::programs::{TOKEN_PROGRAM, build_transfer_instruction};
 use quorate_transaction::{AccountMeta, Address, Instruction, Limits, SlotWindow, Snapshot, TransactionOptions};
-use quorate_types::{Budget, BuiltTransaction, Charge, Request, Resource, TokenId};
+use quorate_types::{Budget, BuildError, BuiltTransaction, Charge, RefusalReason, Request, Resource, TokenId};
 
 use crate::fixture::*;
 
@@ -19,6 +19,23 @@ fn create_limits() -> Limits {
 fn create_burn(mint: Address, amount: u64) -> Instruction {
     let accounts = [OWNER, mint].map(|address| AccountMeta::new(address, false)).into();
     Instruction { program_id: TOKEN_PROGRAM, accounts, data: [&[8], &amount.to_le_bytes()[..]].concat() }
+}
+
+#[test]
+fn default_limits_stand_in_for_no_token_that_the_document_lacks() {
+    let [valid, revoked, unlisted] = ["valid", "small", "unlisted"].map(TokenId::from_name);
+    let action = wrap_instructions(vec![build_transfer_instruction(get_fee_payer_address(0), OWNER, 60)]);
+    let window = SlotWindow::from_snapshot(&create_snapshot(&[]));
+    for limits in [Limits::default(), create_limits()] {
+        let builder = create_builder(limits).with_tokens([valid].into(), [revoked].into());
+        let find_error = |token| {
+            let request = Request { token: Some(token), ..create_request(&action, &TransactionOptions::default()) };
+            builder.build(&request, &window).err()
+        };
+        let expected =
+            [None, Some(BuildError::Refused(RefusalReason::ActionNotAllowed)), Some(BuildError::SlotUnavailable)];
+        assert_eq!([valid, revoked, unlisted].map(find_error), expected);
+    }
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! A cap holds while documents differ or arrive late, and after a quorum of disks is lost.
 
+mod limits;
+mod periods;
+
 use quorate_simulator::{CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
 use quorate_types::ExecutorIndex;
 
