@@ -208,9 +208,11 @@ impl Outcome {
     }
 
     /// Returns the lowest retention watermark at which a store may drop the outcome. Every outcome from the watermark's slot
-    /// on is kept, so that an export can tell which periods are complete.
+    /// on is kept, so that an export can tell which periods are complete. A migrated refusal has no slot, and its time can be
+    /// long after its pin, so it stays.
     pub fn find_dropping_watermark(&self) -> Option<Slot> {
-        self.is_slot_bound.then(|| self.slot.max(self.pinned_slot.unwrap_or(0)) + 1)
+        let has_slot = !self.is_migrated || self.get_signature().is_some();
+        (self.is_slot_bound && has_slot).then(|| self.slot.max(self.pinned_slot.unwrap_or(0)) + 1)
     }
 
     /// Returns whether a store keeps the outcome if it may drop those of slot-bound ids below `retention_watermark`.
@@ -284,5 +286,15 @@ mod tests {
         assert!(!outcome.merge(&Outcome { slot: 8, pinned_slot: Some(1), ..tentative.clone() }) && outcome == complete);
         let mut unattributed = Outcome { is_provisional: false, ..create_landing(2) };
         assert!(!unattributed.merge(&tentative) && tentative.merge(&unattributed) && tentative == unattributed);
+    }
+
+    #[test]
+    fn retention_keeps_a_migrated_refusal_whose_pin_it_has_passed() {
+        let landing = Outcome::from_landing(IntentKey([1; 16]), Signature([2; 64]), BlockTime { slot: 7, time_ms: 1 });
+        let landing = Outcome { is_slot_bound: true, is_migrated: true, pinned_slot: Some(1), ..landing };
+        let status = OutcomeStatus::Refused { reason: RefusalReason::StalePin };
+        let refusal = Outcome { status, slot: 0, ..landing.clone() };
+        let outcomes = [landing, Outcome { is_migrated: false, ..refusal.clone() }, refusal];
+        assert_eq!(outcomes.map(|outcome| outcome.is_retained(1_000)), [false, false, true]);
     }
 }
