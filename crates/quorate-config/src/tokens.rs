@@ -147,6 +147,11 @@ impl TokenSet {
         let TokenGrant { name, scopes, max_requests_per_s, max_priority } = grant.clone();
         let is_new = self.records.iter().all(|record| TokenId::from_name(&record.name) != TokenId::from_name(&name));
         check_value(is_new, "token.name", &name, "a token with this name exists, or one whose name has the same hash")?;
+        // The new token would take over the rows and the spending of the revoked one.
+        let has_same_hash = |other: &&String| **other != name && TokenId::from_name(other) == TokenId::from_name(&name);
+        if let Some(other) = self.revoked_names.iter().find(has_same_hash) {
+            check_value(false, "token.name", &name, format_args!("the revoked token {other:?} has the same hash"))?;
+        }
         let token = Token::generate();
         let sha256 = TokenHash::from_token(token.expose_secret());
         let record = TokenRecord { name, sha256, scopes, max_requests_per_s, max_priority, is_previous: false };
