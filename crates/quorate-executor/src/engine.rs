@@ -217,6 +217,10 @@ impl Engine for ExecutorEngine {
         driver.builder.find_refusal_detail(key, reason).or_else(|| driver.ledger.get_solana()?.find_rejection(key))
     }
 
+    fn has_inherited_damage(&self, key: IntentKey) -> bool {
+        self.node.has_inherited_damage(key)
+    }
+
     fn get_outcome_store(&self) -> &OutcomeStore {
         self.get_store()
     }

@@ -8,12 +8,13 @@ use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
 use quorate_api::{ApiError, EncodedOutcomePage, ErrorCode, parse_intent_id};
 use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeFilter, Slot, TokenId};
+use quorate_wire::Rejection;
 use tokio::time::Instant;
 
 use crate::cursor::OutcomeCursor;
 use crate::service::{Service, report_disk_error};
 use crate::tokens::Caller;
-use crate::validator::{check_history, check_ready};
+use crate::validator::{check_history, check_ready, convert_rejection};
 
 /// How often a reader at the end of the store looks for new outcomes.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -226,9 +227,12 @@ impl Service {
             let (store, names) = (service.engine.get_outcome_store(), service.update_names());
             let mut found = FoundOutcomes::default();
             for (key, bound_slot, intent_id) in keys {
+                let is_inherited = service.engine.has_inherited_damage(key);
                 if let Some(outcome) = store.read(key).map_err(report_disk_error)? {
                     let outcome = names.describe_outcome(&outcome, &service.settings.executor_names);
                     found.outcomes.push(StoredOutcome { intent_id: intent_id.or(outcome.intent_id), ..outcome });
+                } else if is_inherited {
+                    return Err(convert_rejection(Rejection::Damaged));
                 } else if bound_slot.is_some_and(|slot| slot < service.get_engine_state().retention_watermark) {
                     found.outside_retention_ids.extend(intent_id);
                 }

@@ -4,7 +4,10 @@
 //! asked only for the later ones. The copy raises this executor's own checkpoint as it goes, so that it resumes there after a
 //! restart, and with another supplier.
 
-use quorate_types::{BlockTime, ExecutorIndex};
+use std::ops::RangeInclusive;
+
+use quorate_types::{BlockTime, ExecutorIndex, ExecutorSet, Slot};
+use quorate_wire::PersistentState;
 
 /// Another source takes over if the supplier has not made the required progress for this long. Each takeover doubles the
 /// timeout, because a narrow link or a slow disk at the requester makes every supplier look slow.
@@ -28,16 +31,25 @@ pub struct HistoryTransfer {
     /// When the supplier's timeout began, and its remaining count then.
     mark: (u64, u64),
     takeover_count: u32,
+    /// The checkpoint of the disk at the start, and whether an unfinished copy had raised it.
+    start_slot: Slot,
+    is_resumed: bool,
+    /// The peers that have reported `complete_block`.
+    suppliers: ExecutorSet,
 }
 
 impl HistoryTransfer {
-    pub(crate) fn new(min_outcome_count: u64) -> Self {
+    pub(crate) fn new(min_outcome_count: u64, persistent_state: &PersistentState) -> Self {
+        let start_slot = persistent_state.coverage.checkpoint.slot;
         Self {
             min_outcome_count,
             complete_block: BlockTime::default(),
             progress: None,
             mark: (0, 0),
             takeover_count: 0,
+            start_slot,
+            is_resumed: start_slot > 0 && !persistent_state.is_complete,
+            suppliers: ExecutorSet::EMPTY,
         }
     }
 
@@ -48,6 +60,14 @@ impl HistoryTransfer {
     /// Returns `None` unless a supplier is sending.
     pub fn get_progress(&self) -> Option<HistoryProgress> {
         self.progress
+    }
+
+    /// Returns the slots whose outcomes have come from one peer each, and that peer if it is the same for all.
+    pub(crate) fn find_supplied_slots(&self) -> Option<(RangeInclusive<Slot>, Option<ExecutorIndex>)> {
+        let first_slot = if self.is_resumed { 0 } else { self.start_slot };
+        let slots = first_slot..=self.complete_block.slot.max(self.start_slot).checked_sub(1)?;
+        let supplier = self.suppliers.iter().next().filter(|_| self.suppliers.len() == 1 && !self.is_resumed);
+        (!slots.is_empty()).then_some((slots, supplier))
     }
 
     pub(crate) fn is_supplier(&self, peer: ExecutorIndex) -> bool {
@@ -71,6 +91,7 @@ impl HistoryTransfer {
     /// Reports that the store has every outcome before `block`. A `remaining_count` of zero ends the role of `peer`.
     pub(crate) fn record_progress(&mut self, now_us: u64, peer: ExecutorIndex, block: BlockTime, remaining_count: u64) {
         self.complete_block = self.complete_block.max(block);
+        self.suppliers.insert(peer);
         let Some(progress) = self.progress.as_mut().filter(|progress| progress.supplier == peer) else { return };
         progress.total_count = progress.total_count.max(remaining_count);
         progress.remaining_count = remaining_count;
@@ -92,7 +113,8 @@ mod tests {
 
     #[test]
     fn slow_supplier_is_replaced_and_each_takeover_doubles_the_timeout() {
-        let (mut copy, block) = (HistoryTransfer::new(1_600), BlockTime { slot: 5, time_ms: 7 });
+        let (mut copy, block) =
+            (HistoryTransfer::new(1_600, &PersistentState::default()), BlockTime { slot: 5, time_ms: 7 });
         assert!(copy.try_assign_supplier(0, 1, 5_000));
         copy.record_progress(10, 1, block, 4_899);
         copy.record_progress(20, 1, block, 4_800);

@@ -73,7 +73,7 @@ impl RecoveryState {
                 0 => replay.persistent_state.chosen_incarnation.slot,
                 slot => slot,
             },
-            history: Mutex::new(HistoryTransfer::new(min_history_count)),
+            history: Mutex::new(HistoryTransfer::new(min_history_count, &replay.persistent_state)),
             gap: HistoryGap::new(min_gap_count),
             claims: Mutex::default(),
             positions: Mutex::new(replay.persistent_state.coverage.positions),

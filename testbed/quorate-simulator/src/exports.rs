@@ -7,9 +7,9 @@ use std::ops::RangeInclusive;
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 use quorate_wire::PersistentState;
 
-use crate::History;
 use crate::executor::Disk;
 use crate::history::IntentHistory;
+use crate::{History, World};
 
 /// The load scenarios have larger stores, and are not sampled.
 const MAX_SAMPLED_OUTCOME_COUNT: usize = 1_000;
@@ -66,6 +66,15 @@ impl History {
                 rows.push((executor, row));
             }
         }
+    }
+}
+
+impl World {
+    /// Removes the synced outcome of `key` from the store of the running executor `target`, and leaves no sign of it.
+    pub fn lose_outcome(&mut self, target: ExecutorIndex, key: IntentKey) {
+        let store = &mut self.find_process(target).expect("target is running").get_disk().store;
+        store.damage_record(key);
+        store.damaged.retain(|&index, _| store.outcomes[index].key != key);
     }
 }
 

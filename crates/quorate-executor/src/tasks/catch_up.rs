@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use futures::executor::block_on;
-use quorate_recovery::{CatchUpStream, TransferCounts, run_audits, run_comparisons, run_gap_transfer, serve_transfers};
+use quorate_recovery::{
+    CatchUpStream, TransferCounts, compare_history, run_audits, run_comparisons, run_gap_transfer, serve_transfers,
+};
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
@@ -90,6 +92,9 @@ impl Tasks {
     pub(super) fn run_gap_transfer(&self) -> anyhow::Result<()> {
         if block_on(run_gap_transfer(&*self.node, async |peer| self.connect(peer)))? {
             tracing::info!(outcome_count = self.node.get_driver().disk.store.get_count(), "the history is complete");
+        }
+        if let Some(missing_count) = block_on(compare_history(&*self.node, async |peer| self.connect(peer))) {
+            tracing::info!(missing_count, "compared the history with a second peer");
         }
         Ok(())
     }

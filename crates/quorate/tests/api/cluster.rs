@@ -126,6 +126,11 @@ impl TestCluster {
             .await
     }
 
+    pub async fn post_json(&self, executor: usize, target: &str, body: &Value) -> (u16, Value) {
+        let url = format!("{}{target}", self.description.executors[executor].http_url);
+        self.send_request(self.http_client.post(url).json(body)).await
+    }
+
     pub async fn get_text(&self, executor: usize, target: &str) -> (u16, String) {
         let url = format!("{}{target}", self.description.executors[executor].http_url);
         let response = self.http_client.get(url).send().await.unwrap();

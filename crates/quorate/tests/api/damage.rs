@@ -133,6 +133,36 @@ async fn landing_without_an_intact_record_is_restored_from_its_block() {
 }
 
 #[tokio::test]
+async fn look_up_does_not_deny_an_outcome_that_was_damaged_at_every_source() {
+    let cluster = TestCluster::start().await;
+    let late_intent = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent(&to_intent_id(0), 0) };
+    assert_eq!(cluster.submit(0, &late_intent).await["status"], "refused");
+    let query = json!({ "intent_ids": [to_intent_id(0)] });
+    let wait_for_truncations = async |executor: usize| {
+        wait_until(async || {
+            cluster.post_json(executor, "/v1/outcomes/find", &query).await.1["outcomes"][0].is_object()
+        })
+        .await;
+        // Each truncation rewrites this file, and the third discards the outcome.
+        let path = cluster.description.executors[executor].data_dir.join("log/control");
+        for _ in 0..5 {
+            let control = fs::read(&path).unwrap();
+            wait_until(async || fs::read(&path).unwrap() != control).await;
+        }
+    };
+    futures::future::join_all((1..EXECUTOR_COUNT).map(wait_for_truncations)).await;
+    let faults = [(FaultKind::Wipe, 0..1), (FaultKind::Kill, 1..EXECUTOR_COUNT)].map(|(kind, indexes)| {
+        let targets = cluster.description.executors[indexes].iter().map(|executor| executor.name.clone()).collect();
+        cluster.cluster.apply_fault(&Fault { kind, targets }).unwrap()
+    });
+    (1..EXECUTOR_COUNT).for_each(|executor| damage_outcome(&cluster, executor, 0));
+    faults.into_iter().for_each(|fault| cluster.cluster.undo_fault(fault).unwrap());
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    let (status, body) = cluster.post_json(0, "/v1/outcomes/find", &query).await;
+    assert_eq!((status, body["error"]["code"].as_str()), (503, Some("damaged")), "{body}");
+}
+
+#[tokio::test]
 async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_logs() {
     let cluster = TestCluster::start().await;
     let answer = cluster.submit(0, &create_intent("old", 0)).await;

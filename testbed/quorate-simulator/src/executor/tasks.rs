@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
 use futures::{FutureExt, StreamExt};
 use quorate_node::{BlockEntry, Task};
-use quorate_recovery::{run_audits, run_comparisons, run_gap_transfer, serve_transfers};
+use quorate_recovery::{compare_history, run_audits, run_comparisons, run_gap_transfer, serve_transfers};
 use quorate_types::{ExecutorIndex, IntentKey, Slot};
 use quorate_wire::{CatchUpRequest, Clock};
 
@@ -52,8 +52,9 @@ impl Process {
         self.spawn(async |node| node.run_gap_lookups().await);
         self.spawn(async |node| {
             if run_gap_transfer(&*node, async |peer| connect_to_peer(&node, peer).await).await.is_err() {
-                node.get_driver().push_output(Output::Exit);
+                return node.get_driver().push_output(Output::Exit);
             }
+            compare_history(&*node, async |peer| connect_to_peer(&node, peer).await).await;
         });
         self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
         if !self.node.get_driver().get_machine().settings.executors_without_audit.contains(self.index) {

@@ -1,5 +1,8 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
+mod hash_collisions;
+mod silent_loss;
+
 use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome, Priority, RequestFlags};
 use quorate_wire::Phase;

@@ -1,5 +1,7 @@
 //! Which certificate holder sends the first copy.
 
+mod shared_prefixes;
+
 use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger};
 
 use crate::fixture::{A, B, E, finish_run, start_world, to_set};
