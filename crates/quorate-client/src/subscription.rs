@@ -16,13 +16,17 @@ use quorate_api::{ApiError, ErrorCode};
 use quorate_types::GroupId;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::executor_client::{ExecutorClient, OutcomeSubscription, ReconnectBackoff};
 use crate::groups::Routes;
 
 /// An executor whose checkpoint stands still for this long may be cut off from its peers, and so lack refusals.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(8);
+/// An executor sends a page every 5 s, unless its disk hangs.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A checkpoint advances in steps, and Solana's block times are whole seconds.
+const LATEST_MARGIN: Duration = Duration::from_secs(1);
 /// Beyond this many keys of one group since its checkpoint, a change of the executor repeats outcomes.
 const MAX_KEY_COUNT: usize = 1_000_000;
 
@@ -38,8 +42,8 @@ struct GroupCursor {
 #[derive(Default)]
 struct GroupPosition {
     cursor: GroupCursor,
-    /// The subscription starts at the next checkpoint.
-    is_latest: bool,
+    /// The time of the request for `"latest"`, until the first checkpoint shows where that is.
+    latest_requested_at: Option<Instant>,
     /// The times of the outcomes that have passed since the checkpoint.
     passed_times_ms: HashMap<String, Option<u64>>,
 }
@@ -47,7 +51,7 @@ struct GroupPosition {
 impl GroupPosition {
     fn create_request(&self, executor: &str, token: Option<String>) -> StreamOutcomesRequest {
         let cursor = match &self.cursor {
-            _ if self.is_latest => "latest",
+            _ if self.latest_requested_at.is_some() => "latest",
             own if own.executor == executor => &own.cursor,
             _ => "earliest",
         };
@@ -55,10 +59,19 @@ impl GroupPosition {
         StreamOutcomesRequest { cursor: Some(cursor.to_owned()), since_ms, token, ..Default::default() }
     }
 
+    /// Starts a subscription from `"latest"` at the checkpoint of `page`, less the time since its request. The stream of
+    /// `page` began later than that, so a new one must follow. Returns whether it has done so.
+    fn try_start_latest(&mut self, page: &OutcomePage) -> bool {
+        let checkpoint_time_ms = page.checkpoint_time_ms.filter(|&time_ms| time_ms > 0);
+        let Some((requested_at, time_ms)) = self.latest_requested_at.zip(checkpoint_time_ms) else { return false };
+        let start_ms = time_ms.saturating_sub((requested_at.elapsed() + LATEST_MARGIN).as_millis() as u64);
+        (self.cursor.checkpoint_time_ms, self.latest_requested_at) = (Some(start_ms), None);
+        true
+    }
+
     /// Returns the outcomes of `page` that have not passed before, or `None` if the subscription has not started.
     fn record_page(&mut self, executor: &str, page: OutcomePage) -> Option<Vec<StoredOutcome>> {
-        self.is_latest &= page.checkpoint_time_ms.is_none();
-        if self.is_latest {
+        if self.latest_requested_at.is_some() {
             return None;
         }
         let (mut outcomes, checkpoint_time_ms) = (page.outcomes, self.cursor.checkpoint_time_ms);
@@ -109,8 +122,12 @@ impl GroupReader {
                 tokio::time::sleep(backoff.get_next_delay(&ErrorCode::Unreachable.with_message(""))).await;
                 continue;
             };
-            let (name, result) = (stream.0.get_name().to_owned(), stream.1.try_read_page().await);
-            match result {
+            let (name, result) =
+                (stream.0.get_name().to_owned(), timeout(PAGE_TIMEOUT, stream.1.try_read_page()).await);
+            let report_timeout =
+                |_| Err(ErrorCode::Unreachable.with_message(format_args!("no page in {PAGE_TIMEOUT:?}")));
+            match result.unwrap_or_else(report_timeout) {
+                Ok(page) if self.position.try_start_latest(&page) => {}
                 Ok(page) => {
                     if page.checkpoint_time_ms.is_none()
                         || page.checkpoint_time_ms > self.position.cursor.checkpoint_time_ms
@@ -181,6 +198,7 @@ pub struct ClusterSubscription {
     token: Option<String>,
     /// As of the last returned page. `None` for a group whose subscription from `"latest"` has not started.
     cursors: BTreeMap<GroupId, Option<GroupCursor>>,
+    requested_at: Instant,
     reading_groups: Vec<GroupId>,
     reads: FuturesUnordered<BoxFuture<'static, ReadResult>>,
     outcomes: Vec<StoredOutcome>,
@@ -203,8 +221,8 @@ impl ClusterSubscription {
             })?,
         };
         let (token, reads) = (token.map(str::to_owned), FuturesUnordered::new());
-        let (reading_groups, outcomes) = (Vec::new(), Vec::new());
-        Ok(Self { routes, token, cursors, reading_groups, reads, outcomes, _client_tasks: client_tasks })
+        let (reading_groups, outcomes, requested_at) = (Vec::new(), Vec::new(), Instant::now());
+        Ok(Self { routes, token, cursors, requested_at, reading_groups, reads, outcomes, _client_tasks: client_tasks })
     }
 
     /// Waits for the next page of any group, which may be empty. Dropping the future loses nothing.
@@ -248,7 +266,7 @@ impl ClusterSubscription {
             let cursor =
                 self.cursors.entry(name).or_insert(Some(GroupCursor { checkpoint_time_ms, ..Default::default() }));
             let position = GroupPosition {
-                is_latest: cursor.is_none(),
+                latest_requested_at: cursor.is_none().then_some(self.requested_at),
                 cursor: cursor.clone().unwrap_or_default(),
                 ..Default::default()
             };
@@ -314,11 +332,16 @@ mod tests {
     }
 
     #[test]
-    fn subscription_from_the_latest_outcome_starts_at_a_checkpoint() {
-        let position = &mut GroupPosition { is_latest: true, ..Default::default() };
+    fn subscription_from_the_latest_outcome_starts_before_its_request() {
+        let latest_requested_at = Some(Instant::now() - Duration::from_secs(10));
+        let position = &mut GroupPosition { latest_requested_at, ..Default::default() };
+        let create_page = |checkpoint_time_ms| OutcomePage { checkpoint_time_ms, ..Default::default() };
+        assert!(!position.try_start_latest(&create_page(None)) && !position.try_start_latest(&create_page(Some(0))));
         assert_eq!(record_page(position, "a", &[8], None), None);
         assert_eq!(get_start(position, "b"), ("latest".into(), None));
-        assert_eq!(record_page(position, "b", &[9], Some(6)), Some(vec![9]));
-        assert_eq!(get_start(position, "a"), ("earliest".into(), Some(6)));
+        assert!(position.try_start_latest(&create_page(Some(100_000))));
+        let (cursor, since_ms) = get_start(position, "b");
+        assert!(cursor == "earliest" && (Some(30_000)..=Some(89_000)).contains(&since_ms), "{cursor}, {since_ms:?}");
+        assert_eq!(record_page(position, "b", &[9, 90_000], Some(100_000)), Some(vec![90_000]));
     }
 }

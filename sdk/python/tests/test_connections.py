@@ -20,7 +20,7 @@ from quorate import Client, ClientOptions, Endpoint, ExecutorClient, RejectedErr
 from quorate.channel import CONNECT_TIMEOUT_S
 from quorate.directory import Target
 from quorate.v1.executor_pb2 import ReplyBatch, ServerState
-from quorate.v1.status_pb2 import OutcomePage
+from quorate.v1.status_pb2 import OutcomePage, StoredOutcome
 
 # Below the 30 s for which asyncio awaits a TLS peer's close.
 TIMEOUT_S = 20
@@ -137,6 +137,29 @@ async def test_subscription_leaves_an_open_stream_whose_executor_stalls_or_moves
                 groups["g0"] = [Target(options.endpoints[0], str(time_ms) if has_moved else None)]
                 connection.send_messages(OutcomePage(next_cursor="a", checkpoint_time_ms=time_ms))
                 assert (await page).checkpoint_time_ms == time_ms
+
+
+async def test_subscription_leaves_an_open_stream_without_pages(monkeypatch):
+    monkeypatch.setattr(subscription, "PAGE_TIMEOUT_S", 2)
+    async with run_server() as (options, requests):
+        groups = {"g0": [Target(options.endpoints[0])]}
+        async with contextlib.aclosing(subscription.follow_outcomes(options, groups.copy, "earliest", None)) as pages:
+            page = asyncio.ensure_future(anext(pages))
+            await requests.get()
+            (await requests.get()).send_messages(OutcomePage(next_cursor="a", checkpoint_time_ms=1))
+            assert (await page).checkpoint_time_ms == 1
+
+
+async def test_subscription_from_latest_starts_before_its_request():
+    async with run_server() as (options, requests):
+        groups, requested_at_s = {"g0": [Target(options.endpoints[0])]}, time.monotonic() - 100
+        pages = subscription.follow_outcomes(options, groups.copy, "latest", None, requested_at_s)
+        async with contextlib.aclosing(pages):
+            page = asyncio.ensure_future(anext(pages))
+            (await requests.get()).send_messages(OutcomePage(next_cursor="a", checkpoint_time_ms=1_000_000))
+            rows = [StoredOutcome(intent_key=str(time_ms), time_ms=time_ms) for time_ms in (800_000, 900_000)]
+            (await requests.get()).send_messages(OutcomePage(outcomes=rows, next_cursor="a"))
+            assert (await page).outcomes == rows[1:]
 
 
 async def test_stream_that_ends_with_a_request_timeout_is_opened_again():

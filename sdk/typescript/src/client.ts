@@ -194,7 +194,8 @@ export class Client {
     const { token, signal } = resolveSubscribeOptions(signalOrOptions, filter);
     const listGroups = () => this.#driver.listGroups();
     const signals = [this.#driver.closeSignal, ...(signal ? [signal] : [])];
-    return followOutcomes({ options: this.#options, listGroups, token, signal: AbortSignal.any(signals) }, cursor);
+    const source = { options: this.#options, listGroups, token, requestedAt: monotonicClock.getTimeMs() };
+    return followOutcomes({ ...source, signal: AbortSignal.any(signals) }, cursor);
   }
 
   /** Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`. */

@@ -7,6 +7,8 @@
 
 import { setMaxListeners } from "node:events";
 
+import type { MessageInitShape } from "@bufbuild/protobuf";
+
 import { monotonicClock } from "./clocks.js";
 import { isSameTarget, type Target } from "./directory.js";
 import { createFieldError, createUnreachableError, RejectedError } from "./errors.js";
@@ -17,6 +19,10 @@ import { ReconnectBackoff, Transport } from "./transport.js";
 
 /** An executor whose checkpoint stands still for this long may be cut off from its peers, and so lack refusals. */
 const CHECKPOINT_TIMEOUT_MS = 8_000;
+/** An executor sends a page every 5 s, unless its disk hangs. */
+const PAGE_TIMEOUT_MS = 15_000;
+/** A checkpoint advances in steps, and Solana's block times are whole seconds. */
+const LATEST_MARGIN_MS = 1_000;
 /** Beyond this many keys of one group since its checkpoint, a change of the executor repeats outcomes. */
 const MAX_KEY_COUNT = 1_000_000;
 
@@ -34,6 +40,8 @@ export interface SubscriptionSource {
   readonly listGroups: () => Map<string, Target[]>;
   readonly token?: string;
   readonly signal: AbortSignal;
+  /** The monotonic time of the call, at which a subscription from "latest" starts. */
+  readonly requestedAt: number;
 }
 
 /** One group's part of a cursor. The other SDKs have the same JSON. */
@@ -52,7 +60,7 @@ export class GroupPosition {
   /** By key: the times of the outcomes that have passed since the checkpoint. */
   readonly #passedTimesMs = new Map<string, number>();
 
-  /** Without `cursor`, the subscription starts at the next checkpoint. */
+  /** Without `cursor`, the subscription waits for `tryStartLatest`. */
   constructor(cursor: GroupCursor | null) {
     this.cursor = cursor ?? { executor: "", cursor: "", checkpoint_time_ms: null };
     this.#isLatest = cursor === null;
@@ -64,9 +72,20 @@ export class GroupPosition {
     return { cursor, sinceMs: own.checkpoint_time_ms ? BigInt(own.checkpoint_time_ms) : undefined, token };
   }
 
+  /**
+   * Starts a subscription from "latest" at the checkpoint of `page`, less the time since `requestedAt`. The stream of
+   * `page` began later than that, so a new one must follow. Returns whether it has done so.
+   */
+  tryStartLatest(page: OutcomePage, requestedAt: number): boolean {
+    if (!this.#isLatest || !page.checkpointTimeMs) return false;
+    const elapsedMs = Math.ceil(monotonicClock.getTimeMs() - requestedAt + LATEST_MARGIN_MS);
+    this.cursor = { ...this.cursor, checkpoint_time_ms: Math.max(0, Number(page.checkpointTimeMs) - elapsedMs) };
+    this.#isLatest = false;
+    return true;
+  }
+
   /** Returns the outcomes of `page` that have not passed before, or `undefined` if the subscription has not started. */
   recordPage(executor: string, page: OutcomePage): StoredOutcome[] | undefined {
-    this.#isLatest &&= page.checkpointTimeMs === undefined;
     if (this.#isLatest) return undefined;
     const passed = this.#passedTimesMs;
     let checkpointTimeMs = this.cursor.checkpoint_time_ms;
@@ -81,9 +100,30 @@ export class GroupPosition {
   }
 }
 
+/** Yields the pages of one executor's stream. Ends or fails if one takes longer than `PAGE_TIMEOUT_MS`. */
+async function* readPages(
+  transport: Transport,
+  request: MessageInitShape<typeof Executor.method.streamOutcomes.input>,
+  signal: AbortSignal,
+): AsyncGenerator<OutcomePage, void> {
+  const controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), PAGE_TIMEOUT_MS);
+  const pages = transport.sendRequest(Executor.method.streamOutcomes, request, AbortSignal.any([signal, controller.signal]));
+  let timer = startTimer();
+  try {
+    for await (const page of pages) {
+      clearTimeout(timer);
+      yield page;
+      timer = startTimer();
+    }
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
 /** Ends once the group has left the cluster. */
 async function* followGroup(
-  { options, listGroups, token, signal }: SubscriptionSource,
+  { options, listGroups, token, signal, requestedAt }: SubscriptionSource,
   group: string,
   position: GroupPosition,
 ): AsyncGenerator<{ outcomes: StoredOutcome[]; cursor: GroupCursor }, void> {
@@ -101,9 +141,10 @@ async function* followGroup(
     const { name, machineName } = target;
     // Without a document, the seeds stand for all groups.
     const request = { ...position.createRequest(name, token), group: machineName && group };
-    let progressAt = monotonicClock.getTimeMs();
+    let [progressAt, hasFoundStart] = [monotonicClock.getTimeMs(), false];
     try {
-      for await (const page of new Transport(target, options).sendRequest(Executor.method.streamOutcomes, request, signal)) {
+      for await (const page of readPages(new Transport(target, options), request, signal)) {
+        if ((hasFoundStart = position.tryStartLatest(page, requestedAt))) break;
         if (page.checkpointTimeMs === undefined || page.checkpointTimeMs > (position.cursor.checkpoint_time_ms ?? -1)) {
           progressAt = monotonicClock.getTimeMs();
           failures.clear();
@@ -113,7 +154,7 @@ async function* followGroup(
         if (outcomes) yield { outcomes, cursor: position.cursor };
         if (isStalled || !listGroups().get(group)?.some((other) => isSameTarget(other, target))) break;
       }
-      failures.set(name, false);
+      if (!hasFoundStart) failures.set(name, false);
     } catch (error) {
       if (error instanceof RejectedError && error.code === "cursor_invalidated" && name === position.cursor.executor) {
         position.cursor = { ...position.cursor, executor: "" };

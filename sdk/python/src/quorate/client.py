@@ -5,6 +5,7 @@ import contextlib
 import copy
 import dataclasses
 import itertools
+import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Any, Self
 
@@ -145,7 +146,7 @@ class Client:
         API token with that name pass.
         """
         self._driver.check_loop()
-        return follow_outcomes(self._options, self._driver.list_groups, cursor, token)
+        return follow_outcomes(self._options, self._driver.list_groups, cursor, token, time.monotonic())
 
     async def close(self) -> None:
         """Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`."""

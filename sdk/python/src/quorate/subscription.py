@@ -20,6 +20,10 @@ from .v1.status_pb2 import OutcomePage, StoredOutcome
 
 # An executor whose checkpoint stands still for this long may be cut off from its peers, and so lack refusals.
 CHECKPOINT_TIMEOUT_S = 8
+# An executor sends a page every 5 s, unless its disk hangs.
+PAGE_TIMEOUT_S = 15
+# A checkpoint advances in steps, and Solana's block times are whole seconds.
+LATEST_MARGIN_S = 1
 # Beyond this many keys of one group since its checkpoint, a change of the executor repeats outcomes.
 MAX_KEY_COUNT = 1_000_000
 
@@ -46,9 +50,9 @@ class GroupCursor:
 
 
 class GroupPosition:
-    def __init__(self, cursor: GroupCursor | None) -> None:
-        """Without `cursor`, the subscription starts at the next checkpoint."""
-        self.cursor, self._is_latest = cursor or GroupCursor(), cursor is None
+    def __init__(self, cursor: GroupCursor | None, requested_at_s: float = 0) -> None:
+        """Without `cursor`, the subscription starts at the monotonic time `requested_at_s`."""
+        self.cursor, self._is_latest, self._requested_at_s = cursor or GroupCursor(), cursor is None, requested_at_s
         # By key: the times of the outcomes that have passed since the checkpoint.
         self._passed_times_ms: dict[str, int] = {}
 
@@ -57,10 +61,21 @@ class GroupPosition:
         cursor = "latest" if self._is_latest else own.cursor if own.executor == executor else "earliest"
         return StreamOutcomesRequest(cursor=cursor, since_ms=own.checkpoint_time_ms or None, token=token)
 
+    def try_start_latest(self, page: OutcomePage) -> bool:
+        """Starts a subscription from "latest" at the checkpoint of `page`, less the time since its request.
+
+        The stream of `page` began later than that, so a new one must follow. Returns whether it has done so.
+        """
+        if not self._is_latest or page.checkpoint_time_ms == 0:
+            return False
+        elapsed_ms = round((time.monotonic() - self._requested_at_s + LATEST_MARGIN_S) * 1000)
+        self.cursor = GroupCursor(checkpoint_time_ms=max(0, page.checkpoint_time_ms - elapsed_ms))
+        self._is_latest = False
+        return True
+
     def record_page(self, executor: str, page: OutcomePage) -> list[StoredOutcome] | None:
         """Returns the outcomes of `page` that have not passed before, or `None` if the subscription has not started."""
         has_checkpoint, checkpoint_time_ms = page.HasField("checkpoint_time_ms"), self.cursor.checkpoint_time_ms
-        self._is_latest &= not has_checkpoint
         if self._is_latest:
             return None
         passed, first_time_ms = self._passed_times_ms, checkpoint_time_ms or 0
@@ -117,6 +132,9 @@ class GroupReader:
             except ConfigError:
                 self.failures[name] = False
             except RejectedError as error:
+                if self.position.cursor is not cursor and not self.position.cursor.executor:
+                    # The subscription from "latest" has found its start.
+                    continue
                 if error.code == "cursor_invalidated" and name == cursor.executor:
                     self.position.cursor = GroupCursor(checkpoint_time_ms=cursor.checkpoint_time_ms)
                     continue
@@ -126,7 +144,7 @@ class GroupReader:
                     raise
 
     async def _read_executor(self, target: Target) -> NoReturn:
-        """Also raises once the executor has moved, or its checkpoint stands still."""
+        """Also raises once the executor has moved, sends no page, or its checkpoint stands still."""
         name, transport, progress_at_s = target.endpoint.name, Transport(target, self.options), time.monotonic()
         message = self.position.create_request(name, self.token)
         # Without a document, the seeds stand for all groups.
@@ -136,7 +154,11 @@ class GroupReader:
         with transport.create_channel() as channel:
             async with transport.open_stream(channel, "StreamOutcomes", OutcomePage, request) as stream:
                 while target in self.list_groups().get(self.group, ()):
-                    page, previous_time_ms = await receive_message(stream), self.position.cursor.checkpoint_time_ms
+                    async with asyncio.timeout(PAGE_TIMEOUT_S):
+                        page = await receive_message(stream)
+                    if self.position.try_start_latest(page):
+                        break
+                    previous_time_ms = self.position.cursor.checkpoint_time_ms
                     if not page.HasField("checkpoint_time_ms") or page.checkpoint_time_ms > (previous_time_ms or -1):
                         progress_at_s = time.monotonic()
                         self.failures.clear()
@@ -169,7 +191,7 @@ def find_checkpoint_time_ms(cursors: dict[str, GroupCursor | None]) -> int | Non
 
 
 async def follow_outcomes(
-    options: ClientOptions, list_groups: ListGroups, cursor: str, token: str | None
+    options: ClientOptions, list_groups: ListGroups, cursor: str, token: str | None, requested_at_s: float = 0
 ) -> AsyncGenerator[ClusterPage, None]:
     cursors, outcomes = parse_cursor(cursor, list(list_groups())), []
     readers: dict[str, asyncio.Task[None]] = {}
@@ -180,7 +202,8 @@ async def follow_outcomes(
             new_cursor, groups = GroupCursor(checkpoint_time_ms=find_checkpoint_time_ms(cursors)), list_groups()
             cursors = {name: cursors.get(name, new_cursor) for name in (*readers, *groups)}
             for name in groups.keys() - readers.keys():
-                reader = GroupReader(name, GroupPosition(cursors[name]), options, list_groups, token, pages, {})
+                position = GroupPosition(cursors[name], requested_at_s)
+                reader = GroupReader(name, position, options, list_groups, token, pages, {})
                 readers[name] = asyncio.create_task(reader.run_continuously())
             if isinstance(page := await pages.get(), Exception):
                 raise page
