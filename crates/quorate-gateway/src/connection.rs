@@ -40,6 +40,10 @@ use crate::unadmitted::UnadmittedEntry;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long such a connection, or one with a revoked token, may take to finish a request that is in progress.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a request waits for a start's check of its document. It outlasts the check of a start that is cut off.
+const DOCUMENT_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// A stream's client connects again by itself, and reports the error meanwhile.
+const STREAM_DOCUMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// A stream produces no further response while this much waits for the client's flow control or the socket.
 const MAX_SEND_BUFFER_BYTES: usize = 64 << 10;
@@ -121,7 +125,8 @@ async fn route_request(
         }
     };
     if let Ok(caller) = &authentication {
-        authentication = service.confirm_caller(caller);
+        let timeout = if resource == Resource::IntentStream { STREAM_DOCUMENT_TIMEOUT } else { DOCUMENT_TIMEOUT };
+        authentication = service.confirm_caller(caller, timeout).await;
     }
     // A handler drops the headers before it waits.
     drop(head_charge);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, header};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, SetStoppedRequest, StopState, TemporarySigner};
@@ -83,15 +83,27 @@ impl Service {
 
     /// Admits a request by the tokens in force. It may run only after [`Self::confirm_caller`].
     pub fn authenticate(&self, headers: &HeaderMap) -> Authentication {
-        let caller = self.tokens.authenticate(headers)?;
+        // A peer's document may have the token.
+        let may_be_new = !self.get_engine_state().has_checked_document && headers.contains_key(header::AUTHORIZATION);
+        let caller = self
+            .tokens
+            .authenticate(headers)
+            .map_err(|error| if may_be_new { report_unchecked_tokens() } else { error })?;
         if self.settings.forwarder.is_some() {
             caller.keep_authorization(headers);
         }
         Ok(caller)
     }
 
-    /// Returns `caller` as the tokens in force have it.
-    pub fn confirm_caller(&self, caller: &Caller) -> Authentication {
+    /// Returns `caller` as the tokens in force have it. A start may have an old document, so it first waits for its peers'.
+    pub async fn confirm_caller(&self, caller: &Caller, timeout: Duration) -> Authentication {
+        if !self.get_engine_state().has_checked_document && !self.tokens.is_authority(caller) {
+            let mut states = self.engine_state.clone();
+            let check = tokio::time::timeout(timeout, states.wait_for(|state| state.has_checked_document));
+            if !matches!(check.await, Ok(Ok(_))) {
+                return Err(report_unchecked_tokens());
+            }
+        }
         self.tokens.find_caller(&caller.record.sha256)
     }
 
@@ -346,6 +358,10 @@ async fn run_with_permit<T: Send + 'static>(
         operation()
     });
     task.await.map_err(|error| ErrorCode::Internal.with_message(error))
+}
+
+fn report_unchecked_tokens() -> ApiError {
+    ErrorCode::Recovering.with_message("this executor has not yet compared its tokens with its peers'")
 }
 
 pub(crate) fn report_disk_error(error: impl Into<std::io::Error>) -> ApiError {

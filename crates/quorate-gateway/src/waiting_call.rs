@@ -40,6 +40,8 @@ pub(crate) struct WaitingCall {
     /// For the message of `unknown_intent`.
     pub key: IntentKey,
     pub kind: CallKind,
+    /// It is a submission, and the engine has not replied to it yet.
+    pub is_unacknowledged: bool,
 }
 
 pub(crate) enum CallKind {

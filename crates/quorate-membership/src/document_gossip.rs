@@ -21,6 +21,10 @@ const REQUEST_TIMEOUT_US: u64 = 300_000;
 const SOURCE_TIMEOUT_US: u64 = 1_000_000;
 /// A document that the driver has not adopted is downloaded again after this long.
 const RETRY_DELAY_US: u64 = 2_000_000;
+/// A start that knows of no later document after this long counts as cut off from the peers that have not reported.
+const CHECK_TIMEOUT_US: u64 = 2_000_000;
+/// After this long it no longer waits for a later document, which it may be unable to adopt without an operator.
+const ADOPTION_TIMEOUT_US: u64 = 10_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DocumentEffect {
@@ -66,6 +70,9 @@ pub struct DocumentGossip {
     last_source: ExecutorIndex,
     retry_times_us: BTreeMap<DocumentId, u64>,
     effects: VecDeque<DocumentEffect>,
+    /// The time of the first [`Self::update_check`].
+    check_started_us: Option<u64>,
+    is_checked: bool,
 }
 
 impl DocumentGossip {
@@ -84,6 +91,8 @@ impl DocumentGossip {
             last_source: own_index,
             retry_times_us: BTreeMap::new(),
             effects: VecDeque::new(),
+            check_started_us: None,
+            is_checked: false,
         }
     }
 
@@ -120,6 +129,26 @@ impl DocumentGossip {
             if index == self.own_index { self.own_report } else { self.reports[index].map(|(report, _)| report) }
         };
         if lineage.covers(id) { members.filter(|index| get_report(index) != expected) } else { members }
+    }
+
+    /// See [`quorate_wire::NodeState::has_checked_document`].
+    pub fn is_checked(&self) -> bool {
+        self.is_checked
+    }
+
+    /// Ends the start's check once no peer reports a later document, and `quorum_size` peers have reported: one of those has
+    /// each applied document. A complete recovery, which `is_ready` reports, has waited for the documents of its sources.
+    pub fn update_check(&mut self, now_us: u64, quorum_size: usize, is_ready: bool) {
+        if self.is_checked {
+            return;
+        }
+        let elapsed_us = now_us.saturating_sub(*self.check_started_us.get_or_insert(now_us));
+        let versions = || self.reports.iter().flatten().map(|(report, _)| report.id.version);
+        let is_newest = versions().all(|version| version <= self.document.lineage.id.version);
+        let has_reports = versions().count() >= quorum_size.min(self.peers.len());
+        self.is_checked = is_ready
+            || is_newest && (has_reports || elapsed_us >= CHECK_TIMEOUT_US)
+            || elapsed_us >= ADOPTION_TIMEOUT_US;
     }
 
     /// Handles a message from a packet of the sender's present incarnation.

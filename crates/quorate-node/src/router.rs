@@ -347,6 +347,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         self.apply_effects();
         let has_incarnation = self.tracker.get_phase() != quorate_wire::Phase::Starting && !self.is_superseded;
         self.documents.advance_state(now_us, has_incarnation);
+        self.documents.update_check(now_us, self.node.cluster.get_quorum_size(), self.node.is_ready());
         while let Some(effect) = self.documents.poll_effect() {
             match effect {
                 DocumentEffect::Send { receivers, message, delivery } => {
@@ -469,6 +470,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             is_stopped: self.node.driver.is_stopped(),
             is_intact_member: self.tracker.is_intact_member(),
             document_version: self.documents.get_document().lineage.id.version,
+            has_checked_document: self.documents.is_checked() || self.node.is_ready(),
             is_slow: cluster.find_quorum_delay_us(view.inactive).is_some()
                 && (!has_quorum
                     || !view.has_cluster_time

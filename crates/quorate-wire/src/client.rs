@@ -27,6 +27,9 @@ pub struct NodeState {
     /// Solana it also holds while its node trails the quorum's.
     pub is_slow: bool,
     pub document_version: u64,
+    /// Since its start, this executor has compared its document with its peers', or has found that it cannot. Before that,
+    /// its tokens may include revoked ones.
+    pub has_checked_document: bool,
     /// It is an active, synced member, and would count as one after a restart. A replacement needs a quorum of such peers.
     pub is_intact_member: bool,
 }

@@ -156,7 +156,7 @@ async fn slot_bound_id_outside_the_retention_is_gone() {
 async fn recovering_executor_is_healthy_but_gives_no_answer() {
     let fixture = Fixture::start();
     assert_eq!(fixture.get("/readyz").await.0, 200);
-    fixture.engine.state.send_replace(NodeState::default());
+    fixture.engine.state.send_replace(NodeState { has_checked_document: true, ..NodeState::default() });
     for (target, expected_status) in [("/healthz", 200), ("/metrics", 200), ("/v1/status", 200), ("/readyz", 503)] {
         assert_eq!(fixture.get(target).await.0, expected_status, "target={target}");
     }

@@ -1,4 +1,4 @@
-//! A new document ends every stream, call and quota of what it revokes.
+//! A new document ends every stream, call and quota of what it revokes, and an old one grants nothing at a start.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use quorate_api::limits::{MAX_BATCH_CALL_COUNT, MAX_WAITING_CALL_COUNT};
 use quorate_api::proto::{CallBatch, reply};
 use quorate_api::{ApiError, Call, Operation, format_intent_json};
 use quorate_config::{Scope, Token, TokenHash, TokenRecord};
+use quorate_gateway::NodeState;
 use quorate_types::IntentKey;
 use reqwest::Method;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use crate::fixture::{APPLY_TOKEN, Fixture, add_token, create_intent, get_error, wait_until};
 use crate::grpc::{OpenStream, create_call};
 use crate::held_requests::{open_unread_connection, start_request};
-use crate::scripted_engine::{Script, create_outcome};
+use crate::scripted_engine::{READY, Script, create_outcome};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -213,4 +214,31 @@ async fn offers_of_a_token_neither_delay_the_authority_nor_run_after_its_revocat
     let (statuses, authority_status) = tokio::join!(token_offers, revoke);
     assert_eq!((authority_status, engine.blocking_call_count.load(Relaxed)), (200, 2));
     assert_eq!(statuses.iter().filter(|&&status| status == 401).count(), 19);
+}
+
+#[tokio::test]
+async fn start_uses_its_tokens_only_after_it_has_checked_its_document() {
+    let mut fixture = Fixture::start();
+    let (kept_token, unknown_token) = (add_secret(&mut fixture), Token::generate());
+    fixture.engine.state.send_replace(NodeState { has_checked_document: false, is_ready: false, ..READY });
+    let stop = async |token| fixture.send_request(Method::POST, "/v1/stop", Some(token), Vec::new()).await;
+    assert_eq!(get_error(&stop(&unknown_token).await), (503, "recovering"));
+    assert_eq!(get_error(&stop(&fixture.token).await), (503, "recovering"));
+    assert_eq!(offer_document(&fixture, APPLY_TOKEN).await, 200);
+
+    let adopt_document = async {
+        // The stops wait by then, unless the machine is slow. Their results are the same either way.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        revoke_first_secret(&fixture);
+        assert!(!fixture.engine.state.borrow().is_stopped);
+        fixture.engine.state.send_modify(|state| state.has_checked_document = true);
+    };
+    let repeat_stop = async |token| loop {
+        match stop(token).await {
+            (503, _) => {}
+            (status, _) => break status,
+        }
+    };
+    assert_eq!(tokio::join!(repeat_stop(&fixture.token), repeat_stop(&kept_token), adopt_document), (401, 200, ()));
+    assert_eq!(stop(&unknown_token).await.0, 401);
 }

@@ -16,4 +16,5 @@ mod health;
 mod intents;
 mod refusals;
 mod spending;
+mod start_guards;
 mod stop_commands;

@@ -19,6 +19,7 @@ mod collisions;
 mod copies;
 mod damage;
 mod default_pins;
+mod document_checks;
 mod documents;
 mod emergency_stop;
 mod epochs;

@@ -27,7 +27,7 @@ from quorate.v1 import preview_pb2 as quorate_dot_v1_dot_preview__pb2
 from quorate.v1 import status_pb2 as quorate_dot_v1_dot_status__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19quorate/v1/executor.proto\x12\nquorate.v1\x1a\x17quorate/v1/intent.proto\x1a\x18quorate/v1/preview.proto\x1a\x17quorate/v1/status.proto\"p\n\tCallBatch\x12\x1f\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x10.quorate.v1.Call\x12!\n\x07\x62\x61\x63kups\x18\x02 \x03(\x0b\x32\x10.quorate.v1.Call\x12\x1f\n\x17\x64\x65\x66\x65rs_acknowledgements\x18\x03 \x01(\x08\"\xd1\x01\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x01\x88\x01\x01\x12$\n\x06submit\x18\x03 \x01(\x0b\x32\x12.quorate.v1.IntentH\x00\x12\x17\n\rget_intent_id\x18\x04 \x01(\tH\x00\x12\x1a\n\x10settle_intent_id\x18\x05 \x01(\tH\x00\x12\x1d\n\x10\x64\x65\x66\x61ult_pin_slot\x18\x06 \x01(\x04H\x02\x88\x01\x01\x42\x0b\n\toperationB\n\n\x08_wait_msB\x13\n\x11_default_pin_slot\"\xdf\x02\n\nReplyBatch\x12\x19\n\x11\x61\x63knowledged_tags\x18\x01 \x03(\x04\x12\"\n\x07replies\x18\x02 \x03(\x0b\x32\x11.quorate.v1.Reply\x12&\n\x05state\x18\x03 \x01(\x0b\x32\x17.quorate.v1.ServerState\x12 \n\x05hello\x18\x04 \x01(\x0b\x32\x11.quorate.v1.Hello\x12\x14\n\x07time_ms\x18\x05 \x01(\x04H\x00\x88\x01\x01\x12\x19\n\x11\x64\x61tagram_sequence\x18\x06 \x01(\x04\x12\x1c\n\x14rejected_backup_tags\x18\x07 \x03(\x04\x12\x1c\n\x14\x62\x61tching_interval_us\x18\x08 \x01(\r\x12\x14\n\x0cwaiting_tags\x18\t \x03(\x04\x12\x39\n\x13provisional_replies\x18\x0f \x03(\x0b\x32\x1c.quorate.v1.ProvisionalReplyB\n\n\x08_time_ms\"M\n\x10ProvisionalReply\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12,\n\x0bprovisional\x18\x02 \x01(\x0b\x32\x17.quorate.v1.Provisional\"n\n\x05Reply\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12*\n\x06\x61nswer\x18\x02 \x01(\x0b\x32\x18.quorate.v1.IntentAnswerH\x00\x12\"\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x11.quorate.v1.ErrorH\x00\x42\x08\n\x06result\"\x8a\x01\n\x0bServerState\x12\x10\n\x08pin_slot\x18\x01 \x01(\x04\x12\x10\n\x08is_ready\x18\x02 \x01(\x08\x12\x12\n\nhas_quorum\x18\x03 \x01(\x08\x12\x12\n\nis_stopped\x18\x04 \x01(\x08\x12\x0f\n\x07is_slow\x18\x06 \x01(\x08\x12\x18\n\x10\x64ocument_version\x18\x07 \x01(\x04J\x04\x08\x05\x10\x06\"j\n\x05Hello\x12\x16\n\x0e\x65xecutor_index\x18\x01 \x01(\r\x12\x16\n\x0e\x65xecutor_names\x18\x02 \x03(\t\x12\x1b\n\x13\x64\x61tagram_session_id\x18\x03 \x01(\x07\x12\x14\n\x0c\x64\x61tagram_key\x18\x04 \x01(\x0c\"[\n\x13SubmitIntentRequest\x12\"\n\x06intent\x18\x01 \x01(\x0b\x32\x12.quorate.v1.Intent\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"J\n\x13SettleIntentRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"G\n\x10GetIntentRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_wait_ms\".\n\x19GetTemporarySignerRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\"\"\n\x0fTemporarySigner\x12\x0f\n\x07\x61\x64\x64ress\x18\x01 \x01(\t\")\n\x14\x45xplainIntentRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\"\xd9\x01\n\x15StreamOutcomesRequest\x12\x13\n\x06\x63ursor\x18\x01 \x01(\tH\x00\x88\x01\x01\x12\x15\n\x08since_ms\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x15\n\x08until_ms\x18\x03 \x01(\x04H\x02\x88\x01\x01\x12\x12\n\x05token\x18\x04 \x01(\tH\x03\x88\x01\x01\x12\x12\n\x05group\x18\x05 \x01(\tH\x04\x88\x01\x01\x12\x12\n\x05limit\x18\x06 \x01(\rH\x05\x88\x01\x01\x42\t\n\x07_cursorB\x0b\n\t_since_msB\x0b\n\t_until_msB\x08\n\x06_tokenB\x08\n\x06_groupB\x08\n\x06_limit\">\n\x13\x46indOutcomesRequest\x12\x12\n\nintent_ids\x18\x01 \x03(\t\x12\x13\n\x0bintent_keys\x18\x02 \x03(\t\"\x12\n\x10GetStatusRequest\"\x14\n\x12\x43learAlarmsRequest\"\xa6\x01\n\x11SetStoppedRequest\x12\x12\n\nis_stopped\x18\x01 \x01(\x08\x12\x17\n\ncommand_id\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x17\n\x0f\x66orces_recovery\x18\x03 \x01(\x08\x12\x19\n\x0cresume_nonce\x18\x04 \x01(\x04H\x01\x88\x01\x01\x12\x10\n\x08is_query\x18\x05 \x01(\x08\x42\r\n\x0b_command_idB\x0f\n\r_resume_nonce2\xc0\x06\n\x08\x45xecutor\x12\x42\n\rStreamIntents\x12\x15.quorate.v1.CallBatch\x1a\x16.quorate.v1.ReplyBatch(\x01\x30\x01\x12I\n\x0cSubmitIntent\x12\x1f.quorate.v1.SubmitIntentRequest\x1a\x18.quorate.v1.IntentAnswer\x12I\n\x0cSettleIntent\x12\x1f.quorate.v1.SettleIntentRequest\x1a\x18.quorate.v1.IntentAnswer\x12X\n\x12GetTemporarySigner\x12%.quorate.v1.GetTemporarySignerRequest\x1a\x1b.quorate.v1.TemporarySigner\x12\x43\n\tGetIntent\x12\x1c.quorate.v1.GetIntentRequest\x1a\x18.quorate.v1.IntentAnswer\x12J\n\rExplainIntent\x12 .quorate.v1.ExplainIntentRequest\x1a\x17.quorate.v1.Explanation\x12N\n\x0eStreamOutcomes\x12!.quorate.v1.StreamOutcomesRequest\x1a\x17.quorate.v1.OutcomePage0\x01\x12J\n\x0c\x46indOutcomes\x12\x1f.quorate.v1.FindOutcomesRequest\x1a\x19.quorate.v1.FoundOutcomes\x12\x45\n\tGetStatus\x12\x1c.quorate.v1.GetStatusRequest\x1a\x1a.quorate.v1.ExecutorStatus\x12\x42\n\nSetStopped\x12\x1d.quorate.v1.SetStoppedRequest\x1a\x15.quorate.v1.StopState\x12H\n\x0b\x43learAlarms\x12\x1e.quorate.v1.ClearAlarmsRequest\x1a\x19.quorate.v1.ClearedAlarmsb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19quorate/v1/executor.proto\x12\nquorate.v1\x1a\x17quorate/v1/intent.proto\x1a\x18quorate/v1/preview.proto\x1a\x17quorate/v1/status.proto\"p\n\tCallBatch\x12\x1f\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x10.quorate.v1.Call\x12!\n\x07\x62\x61\x63kups\x18\x02 \x03(\x0b\x32\x10.quorate.v1.Call\x12\x1f\n\x17\x64\x65\x66\x65rs_acknowledgements\x18\x03 \x01(\x08\"\xed\x01\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x01\x88\x01\x01\x12$\n\x06submit\x18\x03 \x01(\x0b\x32\x12.quorate.v1.IntentH\x00\x12\x17\n\rget_intent_id\x18\x04 \x01(\tH\x00\x12\x1a\n\x10settle_intent_id\x18\x05 \x01(\tH\x00\x12\x1d\n\x10\x64\x65\x66\x61ult_pin_slot\x18\x06 \x01(\x04H\x02\x88\x01\x01\x12\x1a\n\x12is_ingress_stopped\x18\x07 \x01(\x08\x42\x0b\n\toperationB\n\n\x08_wait_msB\x13\n\x11_default_pin_slot\"\xdf\x02\n\nReplyBatch\x12\x19\n\x11\x61\x63knowledged_tags\x18\x01 \x03(\x04\x12\"\n\x07replies\x18\x02 \x03(\x0b\x32\x11.quorate.v1.Reply\x12&\n\x05state\x18\x03 \x01(\x0b\x32\x17.quorate.v1.ServerState\x12 \n\x05hello\x18\x04 \x01(\x0b\x32\x11.quorate.v1.Hello\x12\x14\n\x07time_ms\x18\x05 \x01(\x04H\x00\x88\x01\x01\x12\x19\n\x11\x64\x61tagram_sequence\x18\x06 \x01(\x04\x12\x1c\n\x14rejected_backup_tags\x18\x07 \x03(\x04\x12\x1c\n\x14\x62\x61tching_interval_us\x18\x08 \x01(\r\x12\x14\n\x0cwaiting_tags\x18\t \x03(\x04\x12\x39\n\x13provisional_replies\x18\x0f \x03(\x0b\x32\x1c.quorate.v1.ProvisionalReplyB\n\n\x08_time_ms\"M\n\x10ProvisionalReply\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12,\n\x0bprovisional\x18\x02 \x01(\x0b\x32\x17.quorate.v1.Provisional\"n\n\x05Reply\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12*\n\x06\x61nswer\x18\x02 \x01(\x0b\x32\x18.quorate.v1.IntentAnswerH\x00\x12\"\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x11.quorate.v1.ErrorH\x00\x42\x08\n\x06result\"\x8a\x01\n\x0bServerState\x12\x10\n\x08pin_slot\x18\x01 \x01(\x04\x12\x10\n\x08is_ready\x18\x02 \x01(\x08\x12\x12\n\nhas_quorum\x18\x03 \x01(\x08\x12\x12\n\nis_stopped\x18\x04 \x01(\x08\x12\x0f\n\x07is_slow\x18\x06 \x01(\x08\x12\x18\n\x10\x64ocument_version\x18\x07 \x01(\x04J\x04\x08\x05\x10\x06\"j\n\x05Hello\x12\x16\n\x0e\x65xecutor_index\x18\x01 \x01(\r\x12\x16\n\x0e\x65xecutor_names\x18\x02 \x03(\t\x12\x1b\n\x13\x64\x61tagram_session_id\x18\x03 \x01(\x07\x12\x14\n\x0c\x64\x61tagram_key\x18\x04 \x01(\x0c\"[\n\x13SubmitIntentRequest\x12\"\n\x06intent\x18\x01 \x01(\x0b\x32\x12.quorate.v1.Intent\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"J\n\x13SettleIntentRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_wait_ms\"G\n\x10GetIntentRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\x12\x14\n\x07wait_ms\x18\x02 \x01(\rH\x00\x88\x01\x01\x42\n\n\x08_wait_ms\".\n\x19GetTemporarySignerRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\"\"\n\x0fTemporarySigner\x12\x0f\n\x07\x61\x64\x64ress\x18\x01 \x01(\t\")\n\x14\x45xplainIntentRequest\x12\x11\n\tintent_id\x18\x01 \x01(\t\"\xd9\x01\n\x15StreamOutcomesRequest\x12\x13\n\x06\x63ursor\x18\x01 \x01(\tH\x00\x88\x01\x01\x12\x15\n\x08since_ms\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x15\n\x08until_ms\x18\x03 \x01(\x04H\x02\x88\x01\x01\x12\x12\n\x05token\x18\x04 \x01(\tH\x03\x88\x01\x01\x12\x12\n\x05group\x18\x05 \x01(\tH\x04\x88\x01\x01\x12\x12\n\x05limit\x18\x06 \x01(\rH\x05\x88\x01\x01\x42\t\n\x07_cursorB\x0b\n\t_since_msB\x0b\n\t_until_msB\x08\n\x06_tokenB\x08\n\x06_groupB\x08\n\x06_limit\">\n\x13\x46indOutcomesRequest\x12\x12\n\nintent_ids\x18\x01 \x03(\t\x12\x13\n\x0bintent_keys\x18\x02 \x03(\t\"\x12\n\x10GetStatusRequest\"\x14\n\x12\x43learAlarmsRequest\"\xa6\x01\n\x11SetStoppedRequest\x12\x12\n\nis_stopped\x18\x01 \x01(\x08\x12\x17\n\ncommand_id\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x17\n\x0f\x66orces_recovery\x18\x03 \x01(\x08\x12\x19\n\x0cresume_nonce\x18\x04 \x01(\x04H\x01\x88\x01\x01\x12\x10\n\x08is_query\x18\x05 \x01(\x08\x42\r\n\x0b_command_idB\x0f\n\r_resume_nonce2\xc0\x06\n\x08\x45xecutor\x12\x42\n\rStreamIntents\x12\x15.quorate.v1.CallBatch\x1a\x16.quorate.v1.ReplyBatch(\x01\x30\x01\x12I\n\x0cSubmitIntent\x12\x1f.quorate.v1.SubmitIntentRequest\x1a\x18.quorate.v1.IntentAnswer\x12I\n\x0cSettleIntent\x12\x1f.quorate.v1.SettleIntentRequest\x1a\x18.quorate.v1.IntentAnswer\x12X\n\x12GetTemporarySigner\x12%.quorate.v1.GetTemporarySignerRequest\x1a\x1b.quorate.v1.TemporarySigner\x12\x43\n\tGetIntent\x12\x1c.quorate.v1.GetIntentRequest\x1a\x18.quorate.v1.IntentAnswer\x12J\n\rExplainIntent\x12 .quorate.v1.ExplainIntentRequest\x1a\x17.quorate.v1.Explanation\x12N\n\x0eStreamOutcomes\x12!.quorate.v1.StreamOutcomesRequest\x1a\x17.quorate.v1.OutcomePage0\x01\x12J\n\x0c\x46indOutcomes\x12\x1f.quorate.v1.FindOutcomesRequest\x1a\x19.quorate.v1.FoundOutcomes\x12\x45\n\tGetStatus\x12\x1c.quorate.v1.GetStatusRequest\x1a\x1a.quorate.v1.ExecutorStatus\x12\x42\n\nSetStopped\x12\x1d.quorate.v1.SetStoppedRequest\x1a\x15.quorate.v1.StopState\x12H\n\x0b\x43learAlarms\x12\x1e.quorate.v1.ClearAlarmsRequest\x1a\x19.quorate.v1.ClearedAlarmsb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,39 +37,39 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CALLBATCH']._serialized_start=117
   _globals['_CALLBATCH']._serialized_end=229
   _globals['_CALL']._serialized_start=232
-  _globals['_CALL']._serialized_end=441
-  _globals['_REPLYBATCH']._serialized_start=444
-  _globals['_REPLYBATCH']._serialized_end=795
-  _globals['_PROVISIONALREPLY']._serialized_start=797
-  _globals['_PROVISIONALREPLY']._serialized_end=874
-  _globals['_REPLY']._serialized_start=876
-  _globals['_REPLY']._serialized_end=986
-  _globals['_SERVERSTATE']._serialized_start=989
-  _globals['_SERVERSTATE']._serialized_end=1127
-  _globals['_HELLO']._serialized_start=1129
-  _globals['_HELLO']._serialized_end=1235
-  _globals['_SUBMITINTENTREQUEST']._serialized_start=1237
-  _globals['_SUBMITINTENTREQUEST']._serialized_end=1328
-  _globals['_SETTLEINTENTREQUEST']._serialized_start=1330
-  _globals['_SETTLEINTENTREQUEST']._serialized_end=1404
-  _globals['_GETINTENTREQUEST']._serialized_start=1406
-  _globals['_GETINTENTREQUEST']._serialized_end=1477
-  _globals['_GETTEMPORARYSIGNERREQUEST']._serialized_start=1479
-  _globals['_GETTEMPORARYSIGNERREQUEST']._serialized_end=1525
-  _globals['_TEMPORARYSIGNER']._serialized_start=1527
-  _globals['_TEMPORARYSIGNER']._serialized_end=1561
-  _globals['_EXPLAININTENTREQUEST']._serialized_start=1563
-  _globals['_EXPLAININTENTREQUEST']._serialized_end=1604
-  _globals['_STREAMOUTCOMESREQUEST']._serialized_start=1607
-  _globals['_STREAMOUTCOMESREQUEST']._serialized_end=1824
-  _globals['_FINDOUTCOMESREQUEST']._serialized_start=1826
-  _globals['_FINDOUTCOMESREQUEST']._serialized_end=1888
-  _globals['_GETSTATUSREQUEST']._serialized_start=1890
-  _globals['_GETSTATUSREQUEST']._serialized_end=1908
-  _globals['_CLEARALARMSREQUEST']._serialized_start=1910
-  _globals['_CLEARALARMSREQUEST']._serialized_end=1930
-  _globals['_SETSTOPPEDREQUEST']._serialized_start=1933
-  _globals['_SETSTOPPEDREQUEST']._serialized_end=2099
-  _globals['_EXECUTOR']._serialized_start=2102
-  _globals['_EXECUTOR']._serialized_end=2934
+  _globals['_CALL']._serialized_end=469
+  _globals['_REPLYBATCH']._serialized_start=472
+  _globals['_REPLYBATCH']._serialized_end=823
+  _globals['_PROVISIONALREPLY']._serialized_start=825
+  _globals['_PROVISIONALREPLY']._serialized_end=902
+  _globals['_REPLY']._serialized_start=904
+  _globals['_REPLY']._serialized_end=1014
+  _globals['_SERVERSTATE']._serialized_start=1017
+  _globals['_SERVERSTATE']._serialized_end=1155
+  _globals['_HELLO']._serialized_start=1157
+  _globals['_HELLO']._serialized_end=1263
+  _globals['_SUBMITINTENTREQUEST']._serialized_start=1265
+  _globals['_SUBMITINTENTREQUEST']._serialized_end=1356
+  _globals['_SETTLEINTENTREQUEST']._serialized_start=1358
+  _globals['_SETTLEINTENTREQUEST']._serialized_end=1432
+  _globals['_GETINTENTREQUEST']._serialized_start=1434
+  _globals['_GETINTENTREQUEST']._serialized_end=1505
+  _globals['_GETTEMPORARYSIGNERREQUEST']._serialized_start=1507
+  _globals['_GETTEMPORARYSIGNERREQUEST']._serialized_end=1553
+  _globals['_TEMPORARYSIGNER']._serialized_start=1555
+  _globals['_TEMPORARYSIGNER']._serialized_end=1589
+  _globals['_EXPLAININTENTREQUEST']._serialized_start=1591
+  _globals['_EXPLAININTENTREQUEST']._serialized_end=1632
+  _globals['_STREAMOUTCOMESREQUEST']._serialized_start=1635
+  _globals['_STREAMOUTCOMESREQUEST']._serialized_end=1852
+  _globals['_FINDOUTCOMESREQUEST']._serialized_start=1854
+  _globals['_FINDOUTCOMESREQUEST']._serialized_end=1916
+  _globals['_GETSTATUSREQUEST']._serialized_start=1918
+  _globals['_GETSTATUSREQUEST']._serialized_end=1936
+  _globals['_CLEARALARMSREQUEST']._serialized_start=1938
+  _globals['_CLEARALARMSREQUEST']._serialized_end=1958
+  _globals['_SETSTOPPEDREQUEST']._serialized_start=1961
+  _globals['_SETSTOPPEDREQUEST']._serialized_end=2127
+  _globals['_EXECUTOR']._serialized_start=2130
+  _globals['_EXECUTOR']._serialized_end=2962
 # @@protoc_insertion_point(module_scope)

@@ -19,20 +19,22 @@ class CallBatch(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., backups: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., defers_acknowledgements: bool = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "wait_ms", "submit", "get_intent_id", "settle_intent_id", "default_pin_slot")
+    __slots__ = ("tag", "wait_ms", "submit", "get_intent_id", "settle_intent_id", "default_pin_slot", "is_ingress_stopped")
     TAG_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_FIELD_NUMBER: _ClassVar[int]
     GET_INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     SETTLE_INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     DEFAULT_PIN_SLOT_FIELD_NUMBER: _ClassVar[int]
+    IS_INGRESS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     tag: int
     wait_ms: int
     submit: _intent_pb2.Intent
     get_intent_id: str
     settle_intent_id: str
     default_pin_slot: int
-    def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ..., default_pin_slot: _Optional[int] = ...) -> None: ...
+    is_ingress_stopped: bool
+    def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ..., default_pin_slot: _Optional[int] = ..., is_ingress_stopped: bool = ...) -> None: ...
 
 class ReplyBatch(_message.Message):
     __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms", "datagram_sequence", "rejected_backup_tags", "batching_interval_us", "waiting_tags", "provisional_replies")
