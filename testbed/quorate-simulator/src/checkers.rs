@@ -3,13 +3,14 @@
 use std::fmt;
 
 use quorate_rules::RefusalValue;
-use quorate_types::{Answer, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
+use quorate_types::{Answer, ExecutorSet, IntentKey, OutcomeStatus};
 use quorate_voting::Event;
 
 use crate::bookkeeping::{check_outcome_details, has_true_pin};
 use crate::caps::check_cap;
 use crate::exports::check_exports;
-use crate::history::{EPOCH_US, GivenAnswer, IntentHistory, StopEvent};
+use crate::history::{EPOCH_US, GivenAnswer, IntentHistory};
+use crate::stops::check_final_stop;
 use crate::{History, MS};
 
 /// How far the simulated wall clocks and their estimates may be from true time without a fault.
@@ -254,56 +255,6 @@ fn check_silent_minority(history: &History, _: IntentKey, intent: &IntentHistory
         let contact_count = send.contact_times_us.iter().filter(|&&time_us| time_us >= triggered_us).count();
         if contact_count < history.quorum_size {
             return Err(format!("contact_count={contact_count} since the trigger for {send:?}"));
-        }
-    }
-    Ok(())
-}
-
-/// Returns when each executor confirmed the stop that must hold at `time_us`. A lost disk excuses an executor only from
-/// a stop that has no majority.
-fn find_stop_times_us(history: &History, time_us: u64) -> [Option<u64>; MAX_EXECUTOR_COUNT] {
-    let (mut times_us, mut lost) = ([None; MAX_EXECUTOR_COUNT], ExecutorSet::EMPTY);
-    for &(event_us, executor, event) in history.stop_events.iter().take_while(|event| event.0 <= time_us) {
-        match event {
-            StopEvent::Confirmed => _ = times_us[executor].get_or_insert(event_us),
-            StopEvent::Final { .. } => {}
-            StopEvent::Resumed => times_us[executor] = None,
-            StopEvent::DiskLost => lost.insert(executor),
-        }
-        if times_us.iter().flatten().count() < history.quorum_size {
-            std::mem::take(&mut lost).iter().for_each(|executor| times_us[executor] = None);
-        }
-    }
-    times_us
-}
-
-/// Returns when a stop became final that no resume since its command precedes `time_us`.
-fn find_final_stop_us(history: &History, time_us: u64) -> Option<u64> {
-    let events = || history.stop_events.iter().take_while(|event| event.0 <= time_us);
-    let resumed_us = events().filter(|event| event.2 == StopEvent::Resumed).map(|event| event.0).last();
-    let is_in_force =
-        |event: StopEvent| matches!(event, StopEvent::Final { command_us } if resumed_us < Some(command_us));
-    events().find(|event| is_in_force(event.2)).map(|event| event.0)
-}
-
-fn check_final_stop(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
-    for landing in history.iter_landings(key) {
-        if let Some(final_us) = find_final_stop_us(history, landing.arrived_us) {
-            return Err(format!("{landing:?} after a stop that was final at time_us={final_us}"));
-        }
-    }
-    for send in intent.sends.iter().filter(|_| !history.stop_events.is_empty() && !history.may_lose_majority_stop) {
-        let times_us = find_stop_times_us(history, send.time_us);
-        let is_stopped = |executor: usize, time_us| times_us[executor].is_some_and(|stopped_us| stopped_us < time_us);
-        let stopped_count = (0..MAX_EXECUTOR_COUNT).filter(|&executor| is_stopped(executor, send.time_us)).count();
-        if is_stopped(send.executor, send.time_us) || stopped_count >= history.quorum_size {
-            return Err(format!("{send:?} after stop_times_us={times_us:?}"));
-        }
-        let votes = intent.votes.iter().filter(|vote| vote.digest == send.transaction.to_digest());
-        let voters: ExecutorSet =
-            votes.filter(|vote| !is_stopped(vote.voter, vote.time_us)).map(|vote| vote.voter).collect();
-        if voters.len() < history.quorum_size {
-            return Err(format!("{send:?} needed a vote after stop_times_us={times_us:?}"));
         }
     }
     Ok(())

@@ -25,6 +25,7 @@ mod pins;
 mod replacements;
 mod scenario;
 mod settings;
+mod stops;
 pub mod study;
 mod transaction;
 mod world;

@@ -251,13 +251,14 @@ impl World {
         if process.get_tracker().get_recovery_wait() == Some(RecoveryWait::Members { missing: ExecutorSet::EMPTY }) {
             self.first_loss_report.get_or_insert((self.environment.now_us, machine));
         }
+        if machine < MAX_EXECUTOR_COUNT && process.is_active() {
+            let Environment { history, now_us, .. } = &mut self.environment;
+            crate::stops::observe_stop(history, *now_us, (machine, process), self.damaged);
+        }
         if process.has_exited {
             self.stop_process(machine, false);
         } else if self.damaged.contains(machine.min(MAX_EXECUTOR_COUNT)) && process.is_active() {
-            let (tracker, history) = (process.get_tracker(), &mut self.environment.history);
-            let sources = tracker.get_start_sources();
-            history.may_lose_majority_stop |=
-                sources.active.len() < history.quorum_size && (sources.all - self.damaged).len() < history.quorum_size;
+            let tracker = process.get_tracker();
             // The original of a clone counts until it has started again.
             let is_repaired =
                 (tracker.is_synced() || !tracker.get_members().contains(machine)) && !process.lacks_requests();
@@ -333,7 +334,6 @@ impl World {
         }
         if let FaultKind::Replace { informed } = fault.kind {
             fault.targets = fault.targets.filter(|target| self.permits_replacement(target));
-            self.environment.history.may_lose_majority_stop |= !fault.targets.is_empty();
             fault.targets.iter().for_each(|target| self.exchange_machine(target, informed));
         }
         for target in fault.targets.iter() {
@@ -436,7 +436,6 @@ impl World {
             FaultKind::CorruptLog => disk.log.damage_records(&mut self.environment.random),
             FaultKind::Rollback { snapshot_index, scope } => disk.restore_snapshot(&snapshots[snapshot_index], scope),
             _ => {
-                self.environment.history.may_lose_majority_stop = true;
                 self.machines[MAX_EXECUTOR_COUNT + target].disk = self.copy_disk(target);
                 let keys = &mut self.environment.replacements.keys;
                 keys[MAX_EXECUTOR_COUNT + target] = keys[target];
@@ -543,6 +542,13 @@ impl World {
         for index in all.iter().filter(|&index| earlier[index].is_stop_requested != conditions[index].is_stop_requested)
         {
             self.set_stopped(ExecutorSet::from_index(index), conditions[index].is_stop_requested);
+        }
+        for index in all.iter() {
+            let exists = conditions[index].has_second_machine();
+            if exists != earlier[index].has_second_machine() {
+                let event = (self.environment.now_us, index, StopEvent::SecondMachine { exists });
+                self.environment.history.stop_events.push(event);
+            }
         }
         for index in all.iter().filter(|&index| earlier[index].clone_peers.is_some()) {
             self.cloned_starts[index] = Some(self.machines[index].start_count);

@@ -140,12 +140,15 @@ async fn previous_release_upgrades_and_rolls_back_with_a_cap_and_redundant_bots(
     deployment.start_executor(1);
     deployment.wait_until_healthy().await;
     let history = bot.stop().await;
+    let report: serde_json::Value = serde_json::from_str(&deployment.run_quorate("report --by token --json")).unwrap();
+    assert_eq!(report["total"]["submitted_count"], history.len() / 2, "{report}");
 
     (0..EXECUTOR_NAMES.len()).for_each(|index| deployment.kill_executor(index));
     (0..EXECUTOR_NAMES.len()).for_each(|index| deployment.start_executor(index));
     deployment.wait_until_healthy().await;
     assert_cluster_version(&deployment, ClusterVersion::NEWEST.0).await;
     assert_zero_misses(&deployment, &history).await;
+    wait_for_spent_lamports(&deployment, report["total"]["fee_lamports"].as_u64().unwrap()).await;
     for index in 0..EXECUTOR_NAMES.len() {
         let log = deployment.read_log(index);
         assert!(!log.contains("dropped a peer's packet"), "{log}");

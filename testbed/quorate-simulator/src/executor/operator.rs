@@ -24,7 +24,7 @@ impl Process {
             environment.history.stop_events.push((environment.now_us, self.index, StopEvent::Resumed));
         }
         // The calls of one moment are one command.
-        let command_us = environment.now_us;
+        let (command_us, event_count) = (environment.now_us, environment.history.stop_events.len());
         self.spawn(async move |node| {
             let driver = node.get_driver();
             if !is_stopped {
@@ -38,7 +38,7 @@ impl Process {
                 return;
             }
             if node.stop(Some(command_us)).await.is_ok() && driver.is_stopped() {
-                driver.push_output(Output::Stop(StopEvent::Confirmed));
+                driver.push_output(Output::StopConfirmation(event_count));
             }
             for _ in (0..FINAL_STOP_POLL_COUNT).take_while(|_| driver.is_stopped()) {
                 if node.get_view().final_stop == Some(command_us) {
@@ -47,6 +47,14 @@ impl Process {
                 driver.sleep(FINAL_STOP_POLL_INTERVAL_US).await;
             }
         });
+    }
+
+    /// A resume that was issued after the stop call ends the stop, also if it takes effect only after the confirmation.
+    pub(super) fn record_confirmation(&self, environment: &mut Environment, event_count: usize) {
+        let events = &mut environment.history.stop_events;
+        if events[event_count..].iter().all(|&(_, index, event)| (index, event) != (self.index, StopEvent::Resumed)) {
+            events.push((environment.now_us, self.index, StopEvent::Confirmed));
+        }
     }
 
     /// Makes one call of the command `id`. The simulated commands' ids are the times at which they began.
