@@ -12,3 +12,4 @@
 | `replace_wait_repeat_issues_new_keys`: the advised repetition ended the new machine. | An `apply` in between removed the replacement's marker. | Only `replace` removes it. | `replaced_machine_catches_up_and_the_old_one_is_refused` |
 | `replace_keeps_old_machines_node`: the old machine's second Solana node could decide a landing. | A move kept `own_fallback_rpc_url`. | It is removed, unless another executor uses it or an option names a new one. | `moved_executor_keeps_no_second_solana_node_of_the_old_machine` |
 | A first start that was killed while it formatted its volume never formatted it. | The identity existed already. | A marker file shows an incomplete formatting, until anything else opens the directory. | `interrupted_formatting_resumes_unless_the_directory_was_opened` |
+| If the executors' limits differed, a reduction of `[limits]` after `migrate` missed every token with a table. | The merge copied the inherited values into those tables. | Only keys that an executor had written stay. | The test of differing limits in `migrate_command.rs`, which had expected the copy |

@@ -189,7 +189,7 @@ fn strictest_limits_and_tokens_prevail() {
     let document = ClusterDirectory::open(directory.path()).unwrap().get_document().clone();
     assert_eq!((document.limits.max_fee_lamports, document.limits.max_fee_lamports_per_period), (9000, Some(70)));
     let token_limits = serde_json::to_value(&document.limits.tokens["testbed"]).unwrap();
-    assert_eq!([&token_limits["max_transfer_lamports"], &token_limits["max_fee_lamports"]], [5, 9000]);
+    assert_eq!(token_limits, serde_json::json!({"max_transfer_lamports": 5}), "the token inherits the rest");
     let [record] = &document.tokens.records[..] else { panic!("{:?}", document.tokens) };
     assert_eq!((record.name.as_str(), record.max_requests_per_s), ("testbed", 20));
     assert_eq!(Vec::from_iter(&document.tokens.revoked_names), ["gone", "leaked"]);

@@ -10,6 +10,7 @@ use quorate_config::{
     TokenSet, is_executor_certificate, read_text, replace_client_authority,
 };
 use quorate_transaction::Limits;
+use toml::Value;
 
 use super::old_files::{OldExecutor, OldMember, read_executor};
 
@@ -22,7 +23,7 @@ pub fn convert_files(source: &ClusterLayout, target: &ClusterLayout, undone: &Cl
     let executors = paths.map(|path| read_path(&path)).collect::<Result<Vec<_>>>()?;
     check_agreement(&executors, topology.get_executor_names())?;
     let mut notes = Vec::new();
-    let limits = merge_limits(&executors, &mut notes);
+    let limits = merge_limits(&executors, &mut notes)?;
     let mut tokens = merge_tokens(&executors, &mut notes);
     // Some releases accepted the limits of a token that no longer existed.
     let unknown_names =
@@ -105,9 +106,14 @@ fn check_agreement(executors: &[OldExecutor], names: &[String]) -> Result<()> {
     Ok(())
 }
 
-fn merge_limits(executors: &[OldExecutor], notes: &mut Vec<String>) -> Limits {
+fn merge_limits(executors: &[OldExecutor], notes: &mut Vec<String>) -> Result<Limits> {
     let first = executors[0].shared.limits.clone();
-    let strictest = executors.iter().fold(first, |limits, own| limits.intersect(&own.shared.limits));
+    let mut strictest = executors.iter().fold(first, |limits, own| limits.intersect(&own.shared.limits));
+    // The intersection writes out what a token inherits, which would keep a later change of `[limits]` from that token.
+    let own_tables = executors.iter().map(|own| Value::try_from(&own.shared.limits.tokens));
+    let (own_tables, mut tables) = (own_tables.collect::<Result<Vec<_>, _>>()?, Value::try_from(&strictest.tokens)?);
+    retain_written_keys(&mut tables, &Vec::from_iter(&own_tables));
+    strictest.tokens = tables.try_into()?;
     for OldExecutor { file, shared, tokens } in executors {
         let keys = strictest.list_increases(&shared.limits, tokens.list_names());
         if !keys.is_empty() {
@@ -118,7 +124,17 @@ fn merge_limits(executors: &[OldExecutor], notes: &mut Vec<String>) -> Limits {
             ));
         }
     }
-    strictest
+    Ok(strictest)
+}
+
+/// Removes the keys of `value`, at any depth, that none of `sources` has.
+fn retain_written_keys(value: &mut Value, sources: &[&Value]) {
+    let Some(table) = value.as_table_mut() else { return };
+    table.retain(|key, child| {
+        let children = Vec::from_iter(sources.iter().filter_map(|source| source.get(key)));
+        retain_written_keys(child, &children);
+        !children.is_empty()
+    });
 }
 
 /// A secret that one executor lacks may have been revoked, so it stays only with what every executor permits it.
