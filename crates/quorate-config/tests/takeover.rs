@@ -87,7 +87,8 @@ fn replacement_keeps_the_order_of_regions_that_are_inline_tables() {
     for regions in ["'us', 'eu'", "'us', 'ap'", "'eu', 'ap'"] {
         text += &format!("[[link]]\nregions = [{regions}]\nrtt_ms = 1\n");
     }
-    let (_, directory) = create_cluster(&text);
+    let (initialized, directory) = create_cluster(&text);
+    fs::write(initialized.layout.get_cluster_file_path(), text).unwrap();
     let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
     cluster.replace_machine("us-1", &Machine::from_address("10.1.0.9".parse().unwrap())).unwrap();
     assert_eq!(cluster.read_pending_changes().unwrap().changes, []);
