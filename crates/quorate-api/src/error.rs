@@ -68,7 +68,7 @@ define_error_codes! {
     Internal = 500, "internal", "The executor could not read or write its disk.";
     Overloaded = 503, "overloaded", "The executor could not have met the deadline.";
     Recovering = 503, "recovering", "The executor has not completed its recovery, or has not yet measured a quorum of clocks that agree.";
-    NoQuorum = 503, "no_quorum", "This executor reaches too few others, the intent has a default pin, and over 1.5 s of its window is left. Send it again.";
+    NoQuorum = 503, "no_quorum", "This executor reaches too few others, the intent has a default pin, and over 1.5 s of its window is left. Or no quorum has told whether the id of a rejected request is known. Send it again.";
     Damaged = 503, "damaged", "This executor's copy of the outcome is damaged, and awaits its repair. Ask another executor.";
     StaleFeed = 503, "stale_feed", "The executors' state feeds are more than 3 slots behind the ledger, or this executor has been stalled or without any network for that long. On Solana also: a strategy has no default pin that is known to be new enough.";
     LedgerUnavailable = 503, "ledger_unavailable", "On Solana: too few executors can read the ledger, or none can send to it.";

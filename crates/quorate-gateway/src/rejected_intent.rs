@@ -36,6 +36,13 @@ impl RejectedIntent {
     ) -> Option<Result<IntentStatus, ApiError>> {
         match reply {
             Reply::Answer(Answer::Unknown) => Some(Err(self.error.clone())),
+            // A `pending` would promise an outcome. An SDK takes a lasting error, or that of a table, for proof that the
+            // executor has started no copy.
+            Reply::Answer(Answer::Pending(PendingReason::Unrecorded { .. })) => {
+                let is_proof = !self.error.is_transient() || self.error.has_code(ErrorCode::LookupTableUnavailable);
+                let message = format_args!("no quorum has told whether the id is known, and else: {}", self.error);
+                Some(Err(if is_proof { ErrorCode::NoQuorum.with_message(message) } else { self.error.clone() }))
+            }
             Reply::Answer(Answer::Pending(PendingReason::NoQuorum))
                 if may_have_outcome || self.error.has_code(ErrorCode::LookupTableUnavailable) =>
             {

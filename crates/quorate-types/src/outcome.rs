@@ -232,15 +232,17 @@ pub enum PendingReason {
     AwaitingFinality,
     /// Too few executors are reachable.
     NoQuorum,
+    /// A read has found no record here, and no quorum has denied one. Unlike the others, it promises no outcome.
+    Unrecorded { has_quorum: bool },
 }
 
 impl PendingReason {
     pub fn to_code(self) -> &'static str {
         match self {
-            Self::InProgress => "in_progress",
+            Self::InProgress | Self::Unrecorded { has_quorum: true } => "in_progress",
             Self::AwaitingExpiry => "awaiting_expiry",
             Self::AwaitingFinality => "awaiting_finality",
-            Self::NoQuorum => "no_quorum",
+            Self::NoQuorum | Self::Unrecorded { has_quorum: false } => "no_quorum",
         }
     }
 }

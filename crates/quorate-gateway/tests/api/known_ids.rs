@@ -172,3 +172,22 @@ async fn id_below_the_retention_watermark_is_only_read() {
     assert_eq!(get_error(&fixture.post("/v1/settlements/@899:dropped", "").await), (410, "outside_retention"));
     assert_eq!(fixture.engine.list_requests(), []);
 }
+
+#[tokio::test]
+async fn rejected_request_is_never_pending_without_a_record() {
+    let fixture = Fixture::start();
+    let late_intent = Intent { triggered_at_ms: Some(fixture.engine.get_time_ms() - 1_000), ..create_intent("late") };
+    let cases = [
+        (create_intent_with_retired_fee_payer("unused"), Rejection::Stopped, "no_quorum"),
+        (late_intent, Rejection::TableUnavailable, "no_quorum"),
+        (Intent { window_ms: 60_000, ..create_intent("unused") }, Rejection::Stopped, "stopped"),
+    ];
+    for (has_quorum, reason) in [(true, "in_progress"), (false, "no_quorum")] {
+        let reply = Reply::Answer(Answer::Pending(PendingReason::Unrecorded { has_quorum }));
+        for (intent, rejection, code) in &cases {
+            *fixture.engine.script.lock() = Script::RejectAndReply(*rejection, reply.clone());
+            assert_eq!(get_error(&fixture.submit(intent).await), (503, *code));
+        }
+        assert_eq!(fixture.get("/v1/intents/unused").await.1["reason"], reason);
+    }
+}

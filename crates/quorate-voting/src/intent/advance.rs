@@ -276,7 +276,10 @@ impl<W> Intent<W> {
             (is_closed || !context.is_open() && voting.get_certificate().is_some())
                 && !voting.get_tally().has_refusal_proof(&cluster.quorums)
         };
-        if cluster.find_quorum_delay_us(context.shared.view.inactive).is_none() {
+        let has_quorum = cluster.find_quorum_delay_us(context.shared.view.inactive).is_some();
+        if self.get_voting().is_some() && context.header.deadline_ms.is_none() {
+            PendingReason::Unrecorded { has_quorum }
+        } else if !has_quorum {
             PendingReason::NoQuorum
         } else if self.get_voting().is_some_and(awaits_expiry) {
             PendingReason::AwaitingExpiry

@@ -77,6 +77,14 @@ fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged
 }
 
 #[test]
+fn read_that_no_peer_answers_promises_no_outcome() {
+    let mut shard = create_shard(None);
+    shard.handle_client_query(get_key(), None, 0, 0);
+    shard.advance_state();
+    assert_eq!(list_answers(&shard), [(0, Answer::Pending(PendingReason::Unrecorded { has_quorum: true }))]);
+}
+
+#[test]
 fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
     let (bare, complete) = (create_landing(None), create_landing(Some(ActionHash(1))));
     let mut shard = create_shard(Some(bare.clone()));
