@@ -70,6 +70,16 @@ impl History {
 }
 
 impl World {
+    /// Samples every active executor. One whose checkpoint is held has changed its rows since its last sample.
+    pub(crate) fn sample_exports(&mut self) {
+        for index in self.find_active_executors().iter() {
+            let process = self.find_process(index).expect("an active executor is running");
+            let (disk, state) = (process.copy_disk(), process.get_tracker().get_persistent_state().clone());
+            let checkpoint_slot = process.get_state().checkpoint.slot;
+            self.environment.history.record_export(index, &disk, checkpoint_slot, &state);
+        }
+    }
+
     /// Removes the synced outcome of `key` from the store of the running executor `target`, and leaves no sign of it.
     pub fn lose_outcome(&mut self, target: ExecutorIndex, key: IntentKey) {
         let store = &mut self.find_process(target).expect("target is running").get_disk().store;

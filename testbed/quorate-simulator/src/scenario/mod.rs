@@ -120,7 +120,9 @@ impl Scenario {
             return Err(format!("machine={machine} has reported the loss of every member's disk at time_us={time_us}"));
         }
         world.drain_cap()?;
-        world.probe_later_period()
+        world.probe_later_period()?;
+        world.sample_exports();
+        Ok(())
     }
 
     /// Asks one executor for each old intent, by a query or a re-pin, and expects a new intent to land.

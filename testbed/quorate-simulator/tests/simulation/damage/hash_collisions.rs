@@ -167,6 +167,30 @@ fn replica_that_is_damaged_again_during_a_round_keeps_its_record() {
     assert!(list_keys(&world, A).contains(&second), "the repair has dropped the record");
 }
 
+/// A asks its peers in turn. In some runs B has replied when it gets the only intact record, and E has not when it loses that.
+#[test]
+fn only_intact_record_that_moves_during_a_round_is_not_missed() {
+    for delay_ms in (300..1_400).step_by(200) {
+        let mut world = start_world(Settings::new(1, create_topology(&[1; 5], |_, _| 200)));
+        let create_trigger = |number| Trigger { window_ms: 1_000, ..create_colliding_trigger(number, A) };
+        let [moved, _] = [0, 1].map(|number| {
+            let key = world.fire_trigger(&create_trigger(number)).key;
+            world.run_for(10 * SECOND);
+            key
+        });
+        world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[E]) }.with_targets([B, C, D]));
+        for index in [A, B, C, D] {
+            world.damage_outcome(index, moved);
+            world.scrub_store(index);
+        }
+        world.run_for(delay_ms * MS);
+        world.restore_outcome(B, moved);
+        world.damage_outcome(E, moved);
+        world.run_for(10 * SECOND);
+        assert!(list_keys(&world, A).contains(&moved), "delay_ms={delay_ms}: the repair has dropped the record");
+    }
+}
+
 /// The store has dropped the slot-bound outcome, so that one cannot be its damaged record.
 #[test]
 fn expired_replica_does_not_replace_a_damaged_record() {
