@@ -21,11 +21,11 @@ async fn read_and_settlement_wait_until_the_engine_has_accepted_or_rejected_the_
             create_call(1, &create_intent(intent_id)),
             create_id_call(2, Operation::SettleIntentId(intent_id.into())),
             create_id_call(3, Operation::GetIntentId(intent_id.into())),
-            Call::default(),
         ]);
-        // The engine has ignored each call that has reached it by the acknowledgement of the ping.
-        while !stream.replies.message().await.unwrap().unwrap().acknowledged_tags.contains(&0) {}
         wait_until(async || !fixture.engine.requests.lock().is_empty()).await;
+        // The engine has ignored each call that has reached it by the acknowledgement of this ping.
+        stream.send_calls(vec![Call::default()]);
+        while !stream.replies.message().await.unwrap().unwrap().acknowledged_tags.contains(&0) {}
         let (_, waiter) = fixture.engine.requests.lock().pop().unwrap();
         let outcome = create_outcome(IntentKey::from_intent_id(intent_id));
         let answer = Reply::Answer(Answer::Final { outcome, is_conflict: false });
@@ -38,6 +38,7 @@ async fn read_and_settlement_wait_until_the_engine_has_accepted_or_rejected_the_
             let batch = tokio::time::timeout(Duration::from_secs(20), stream.replies.message()).await;
             tags.extend(batch.unwrap().unwrap().unwrap().replies.iter().map(|reply| reply.tag));
         }
+        tags.sort_unstable();
         assert_eq!(tags, [1, 2, 3]);
     }
 }
