@@ -72,7 +72,10 @@ def test_new_cluster_starts_on_a_used_fee_payer_only_with_forget_ids(cluster: Cl
 def test_used_key_is_imported_only_with_forget_ids_and_blocks_no_empty_disk(cluster: Cluster, tmp_path: Path) -> None:
     cluster.submit_intent(build_action([build_transfer(cluster.fee_payer, create_address(), SOL)]))
     root = tmp_path / "importing" / "new"
-    with run_new_cluster(cluster, root.parent) as processes:
+    key_path = tmp_path / "unused.json"
+    key_path.touch(0o600)
+    key_path.write_text(cluster.node.create_funded_keypair(SOL).to_json())
+    with run_new_cluster(cluster, root.parent, f"--fee-payer={key_path}") as processes:
         wait_until_ready()
         options = [f"--cluster-dir={root}", f"--key-file={get_key_path(cluster)}"]
         command = [os.environ["QUORATE_BINARY"], "fee-payer", "add", *options]

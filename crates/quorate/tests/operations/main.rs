@@ -10,4 +10,5 @@ mod deployment;
 mod directory_checks;
 mod guide_functions;
 mod procedures;
+mod restores;
 mod upgrades;
