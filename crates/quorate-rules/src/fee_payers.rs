@@ -94,6 +94,11 @@ impl FeePayerTable {
         self.entries.iter_mut().for_each(|entry| entry.configured_by = entry.configured_by - unheard);
     }
 
+    /// Lets keys be used without the confirmation of `lost`, until those report again.
+    pub fn forget_reporters(&mut self, lost: ExecutorSet) {
+        self.reporters = self.reporters - lost;
+    }
+
     /// Stops watching the addresses that none of `reporters` has configured, and none of `active` watches.
     pub fn retain_reported(&mut self, reporters: ExecutorSet, active: ExecutorSet) {
         self.entries.retain(|entry| !(entry.configured_by & reporters | entry.watched_by & active).is_empty());

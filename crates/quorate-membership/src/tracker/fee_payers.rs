@@ -69,8 +69,11 @@ impl MembershipTracker {
         self.cluster.peers.filter(|peer| self.peers[peer].fee_payer_report_us.is_none())
     }
 
-    /// The start is complete, so a quorum has been heard.
-    pub(super) fn forget_unheard_configurations(&mut self) {
+    /// The start is complete, so a quorum has been heard. After a forced one, no peer may have the others' confirmations.
+    pub(super) fn forget_unheard_peers(&mut self, is_forced: bool) {
+        if is_forced {
+            self.persistent_state.fee_payers.forget_reporters(self.find_unheard_peers());
+        }
         self.persistent_state.fee_payers.forget_configurations(self.find_unheard_peers());
     }
 
@@ -80,7 +83,8 @@ impl MembershipTracker {
         if *report_us < Some(report.sent_us) {
             *report_us = Some(report.sent_us);
             self.persistent_state.fee_payers.apply_report(sender, report, self.phase != Phase::Active);
-            if self.phase != Phase::Active && self.peers[sender].is_active() {
+            // After a cold start, no peer is active until this executor may be too.
+            if self.peers[sender].is_active() {
                 self.persistent_state.fee_payers.adopt_confirmations(report, self.find_unheard_peers());
             }
             self.publish_fee_payers();

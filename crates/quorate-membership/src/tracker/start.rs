@@ -222,7 +222,7 @@ impl MembershipTracker {
         if self.decide_start_stop(number, self.is_discovery_over(now_us)) {
             self.start.sources = sources;
             self.persistent_state.is_complete = true;
-            self.forget_unheard_configurations();
+            self.forget_unheard_peers(self.is_forced(now_us));
             let sequence = self.complete_transfers(number);
             self.enter_stage(RecoveryStage::Completing { sequence });
         }

@@ -70,8 +70,10 @@ fn resend_intents(world: &mut World, executors: &[ExecutorIndex], intent_count: 
 #[test]
 fn five_backups_read_the_blocks_before_they_vote() {
     let (mut world, backup) = start_world_with_backup(create_settings());
-    land_intent(&mut world, A, 0);
     world.apply_fault(FaultKind::BlockLag { delay_us: 2 * SECOND }.with_targets(ALL));
+    land_intent(&mut world, A, 0);
+    // The same pin would give the same bytes.
+    world.run_for(500 * MS);
     restore_backups(&mut world, backup, &ALL, &[]);
     resend_intents(&mut world, &ALL, 1);
 }
@@ -159,6 +161,29 @@ fn backup_beside_active_peers_does_not_watch_a_key_that_they_have_retired() {
 fn backups_stop_watching_a_retired_key_although_a_peer_stays_down() {
     let mut world = restore_backup_with_retired_fee_payer(&[A, B, C, D]);
     assert!(world.wait_until(TIMEOUT_US, |world| !is_second_fee_payer_watched(world, A)));
+}
+
+/// The backup says that D and E, which stay down, do not watch the key.
+#[test]
+fn backup_from_before_a_new_fee_payer_signs_with_it_after_a_cold_or_forced_start() {
+    for (restored, wiped) in [(A, &[][..]), (B, &[]), (C, &[]), (A, &[B, C])] {
+        let (mut world, backup) = start_world_with_backup(create_settings());
+        world.apply_fault(FaultKind::SecondFeePayer.with_targets(ALL));
+        world.run_for(3 * SECOND);
+        kill_executors(&mut world, &[D, E]);
+        let outage = kill_executors(&mut world, &[A, B, C]);
+        world.restore_backup(restored, backup);
+        wiped.iter().for_each(|&index| world.wipe_disk(index));
+        world.undo_fault(outage);
+        if !wiped.is_empty() {
+            assert!(force_recovery(&mut world, to_set(&[A, B, C])));
+            world.set_stopped(to_set(&ALL), false);
+        }
+        [A, B, C].into_iter().for_each(|index| await_activation(&mut world, index));
+        world.run_for(2 * SECOND);
+        let call = world.fire_trigger(&Trigger { action: ActionKind::SecondFeePayer, ..create_trigger(A) });
+        assert!(await_outcome(&mut world, call).get_signature().is_some(), "restored={restored}, wiped={wiped:?}");
+    }
 }
 
 #[test]
