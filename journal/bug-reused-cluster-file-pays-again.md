@@ -8,4 +8,4 @@
 
 **Test.** `five_backups_read_the_blocks_before_they_vote` and `formatted_disks_of_a_cluster_that_has_served_count_as_empty`.
 
-**Cost.** A start of all executors takes up to one slot longer, and one finality on Solana, also the first. It waits while finality stalls, or while every executor lacks a block of the downtime.
+**Cost.** A start of all executors takes up to one slot longer, and one finality on Solana, also the first. Eight restarts of five on loopback took 0.51 to 0.84 s, against 0.33 to 0.76 s with 0.5.0 (a development build against a release build, on a loaded machine). It waits while finality stalls, or while every executor lacks a block of the downtime.

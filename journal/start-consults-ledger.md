@@ -38,6 +38,8 @@ The machines' files can be as old as the backups, and `apply` never updates them
 | Block the scanner at a marker | Rejected on paper. The epoch record of the same start needs three scanners. |
 | Let the scanner go on, but neither store nor report its progress | Chosen. A restart reads the marker again, so the log needs no new field. |
 
+The first version sent the marker of a document with the next heartbeat. Two of 1,000 restore seeds killed every executor in between, so it now leaves before the reply to `apply`.
+
 A marker costs one fee of the record payer at each executor that sends it. It is best effort: without a funded record payer, the cluster is as safe as before.
 
 **Tests.** `cold_starts/` in the simulator, with a mutation for each rule, and `operations::restores`.

@@ -276,6 +276,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 let members = self.documents.list_awaited_members(id);
                 if members.is_empty() {
                     self.record_sender.add_marker(Marker::AppliedDocument(self.documents.get_document().lineage.id));
+                    // The marker leaves before `quorate apply` can exit.
+                    self.record_sender.send_records(&self.node, now_us, None);
                 }
                 self.handle_input(now_us, RouterInput::AwaitedMembers { members, waited_us: 0 });
                 self.reply_to_task(reply, members);

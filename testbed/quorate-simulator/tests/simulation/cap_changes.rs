@@ -45,6 +45,7 @@ fn lose_disks_with_the_landings(removes_others: bool, create_loss: fn(&mut World
     // Active members are enough for a start without an override.
     let absence = if removes_others { FaultKind::Kill } else { FaultKind::Partition { is_one_way: false } };
     let (absence, loss) = (world.apply_fault(absence.with_targets([D, E])), create_loss(&mut world));
+    let backup = (!removes_others).then(|| world.take_snapshot());
     // A refusal would remove D and E.
     (1..5).for_each(|number| _ = world.fire_trigger(&create_capped_trigger(&world, number, A)));
     world.run_for(SECOND);
@@ -52,14 +53,17 @@ fn lose_disks_with_the_landings(removes_others: bool, create_loss: fn(&mut World
     let outages = [(A, loss), (B, loss), (C, FaultKind::Kill)];
     let outages = outages.map(|(index, kind)| world.apply_fault(kind.with_targets([index])));
     world.wipe_disk(C);
+    // Three empty disks would need an override, so the third is an old one with a gap in its log.
+    if let Some(backup) = backup {
+        world.restore_backup(C, backup);
+        world.damage_log_start(C, 2);
+    }
     [absence, outages[C]].into_iter().for_each(|fault| world.undo_fault(fault));
     if removes_others {
         assert!(crate::epochs::force_recovery(&mut world, to_set(&[C, D, E])));
         // The loss outlives the processes that were overridden.
         [C, D, E].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
     }
-    // Three empty disks do not start at once.
-    await_activation(&mut world, C);
     outages[..C].iter().for_each(|&fault| world.undo_fault(fault));
     ALL.into_iter().for_each(|index| await_activation(&mut world, index));
     world.set_stopped(to_set(&ALL), false);
