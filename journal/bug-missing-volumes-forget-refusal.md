@@ -9,7 +9,8 @@
 - An empty directory does not complete its start while it hears that a quorum is empty. `recover --force` overrides that, also beside an active member.
 - Volumes that go missing in turn each look like a restore, which must work. So a start on a new disk ends with a [marker](start-consults-ledger.md) of the active incarnations, whose nonces now keep 24 bits for the life of a disk.
   A volume that reads a marker with another disk of its executor starts only from an active source.
-- A directory that `--first-start-before` has formatted counts as empty once a peer knows an earlier incarnation, or a block has a landing that no disk knew.
+- A directory that `--first-start-before` has formatted counts as empty once a peer knows an earlier incarnation, or a block has a landing that no disk knew and no peer has been active.
+  Seed 51001978 showed the need for the last condition: a slow first start read its peers' first landing, and became the third empty disk.
 
 A new join number for each empty start was the first design. Two returning volumes would then be unsynced, and could not start beside one intact disk, which the fault model promises.
 

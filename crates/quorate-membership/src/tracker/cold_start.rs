@@ -18,6 +18,8 @@ pub(super) struct ColdStart {
     has_unknown_landing: bool,
     /// `init` or `--first-start-before` has formatted the disk, and no process has used it.
     is_disk_unused: bool,
+    /// A peer has been active since this process began, so a landing may be later than that peer's copy.
+    has_heard_active_peer: bool,
     /// The cluster has served with another disk of this executor.
     is_disk_superseded: bool,
     /// This disk takes the place of another, so the start ends with a [`Marker::ActiveDisks`].
@@ -108,6 +110,7 @@ impl MembershipTracker {
     /// Returns the empty disks, if this is one and they are a quorum. They could be unmounted volumes, which would return
     /// without the refusals of the meantime. A peer counts until it reports data, so its restart changes nothing.
     pub(super) fn update_empty_disks(&mut self, now_us: u64) -> Option<RecoveryWait> {
+        self.cold_start.has_heard_active_peer |= self.peers.iter().any(|peer| peer.is_active());
         let get_phase = |peer: usize| self.peers[peer].heartbeat.phase;
         let heard = (self.cluster.peers - self.silent).filter(|peer| get_phase(peer) == Phase::Rebuilding);
         let peers = heard | self.cold_start.empty_peers.filter(|peer| !get_phase(peer).has_data());
@@ -125,7 +128,8 @@ impl MembershipTracker {
         if !sources.active.is_empty() {
             return None;
         }
-        let has_served = self.iter_replies(0).any(|(_, reply)| reply.verified != BlockTime::default());
+        let has_served = self.cold_start.has_heard_active_peer
+            || self.iter_replies(0).any(|(_, reply)| reply.verified != BlockTime::default());
         if self.cold_start.is_disk_unused && self.cold_start.has_unknown_landing && !has_served {
             // The cluster is not new, and has lost the disks of that landing.
             self.mark_disk_empty();

@@ -78,6 +78,15 @@ fn landing_whose_certificate_is_lost_gets_the_certified_token_or_none() {
     }
 }
 
+/// Restarts every executor, so that none needs the blocks for its start.
+fn restart_beside_active_peer(world: &mut World) {
+    for targets in [&[A, B, C][..], &[D, E]] {
+        let outage = kill_executors(world, targets);
+        world.undo_fault(outage);
+        assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    }
+}
+
 /// A, B and C certify the first request, and lose their disks in turn before its block arrives. Only the votes for the second remain.
 #[test]
 fn landing_whose_voters_lose_their_disks_in_turn_does_not_get_the_token_of_a_rival() {
@@ -87,8 +96,8 @@ fn landing_whose_voters_lose_their_disks_in_turn_does_not_get_the_token_of_a_riv
         world.apply_fault(FaultKind::BlockLag { delay_us: 5 * SECOND }.with_targets(ALL));
         let losses = [drop_messages(&mut world, &[A, B, C], &[D, E]), drop_messages(&mut world, &[D, E], &[A, B, C])];
         land_equal_requests(&mut world, [A, D], token_names);
-        let outage = kill_executors(&mut world, &ALL);
-        losses.into_iter().chain([outage]).for_each(|fault| world.undo_fault(fault));
+        restart_beside_active_peer(&mut world);
+        losses.into_iter().for_each(|fault| world.undo_fault(fault));
         for index in [A, B, C] {
             assert!(world.wait_until(TIMEOUT_US, World::is_ready));
             restart_executor(&mut world, index, FaultKind::Wipe);
@@ -110,13 +119,13 @@ fn start_logs_a_request_that_it_copies_after_its_close() {
     let losses = [drop_messages(&mut world, &[A, B, C], &[D, E]), drop_messages(&mut world, &[D, E], &[A, B, C])];
     [create_rival(0, A, 1), create_rival(0, D, 2)].iter().for_each(|trigger| _ = world.fire_trigger(trigger));
     assert!(world.wait_until(SECOND, |world| count_landings(world) == 1 && find_voters(world) == to_set(&ALL)));
-    let outage = kill_executors(&mut world, &ALL);
-    losses.into_iter().chain([outage]).for_each(|fault| world.undo_fault(fault));
-    assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    restart_beside_active_peer(&mut world);
+    losses.into_iter().for_each(|fault| world.undo_fault(fault));
     let outage = kill_executors(&mut world, &ALL);
     assert_eq!(get_intent(&world).outcome_holders, to_set(&[]));
     [A, B, C].into_iter().for_each(|index| world.wipe_disk(index));
     [outage, lag].into_iter().for_each(|fault| world.undo_fault(fault));
+    assert!(crate::epochs::force_recovery(&mut world, to_set(&ALL)));
     world.run_for(2 * TIMEOUT_US);
     let outcome = world.list_outcomes(A).remove(0);
     assert!(!outcome.is_provisional && outcome.action_hash.is_some(), "outcome={outcome:?}");

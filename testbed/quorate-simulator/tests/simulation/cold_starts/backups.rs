@@ -234,6 +234,12 @@ fn formatted_disks_of_a_cluster_that_has_served_count_as_empty() {
     }
 }
 
+/// The slowest executor of a first start reads a landing that is later than its copies, while two others lose their disks.
+#[test]
+fn late_first_start_does_not_count_as_a_third_empty_disk() {
+    check_seed(51_001_978);
+}
+
 /// Draws landings, rotations and documents, takes backups between them, and restores each executor from any of those. The
 /// operator then does only what a wait asks for.
 fn run_restore_seed(seed: u64) {
