@@ -1,7 +1,9 @@
 //! A client without a certificate does not disturb a start.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::io::Read;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use quorate_cluster::FaultKind;
 use quorate_config::ExecutorConfig;
@@ -34,4 +36,15 @@ async fn start_completes_while_silent_connections_arrive_at_every_catch_up_port(
     cluster.wait_until_active(0).await;
     assert!(!flood.is_finished());
     flood.abort();
+}
+
+#[tokio::test]
+async fn new_catch_up_connection_has_time_for_its_handshake_after_many_silent_ones() {
+    let cluster = TestCluster::start().await;
+    let address = ExecutorConfig::load(&cluster.description.executors[0].config).unwrap().listen.catch_up;
+    let _silent_sockets = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+    let connected_at = Instant::now();
+    // The read ends when the executor closes the connection, which a handshake's timeout does after 3 s.
+    _ = TcpStream::connect(address).unwrap().read(&mut [0]);
+    assert!(connected_at.elapsed() > Duration::from_secs(2), "closed after {:?}", connected_at.elapsed());
 }
