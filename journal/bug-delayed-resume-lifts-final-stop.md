@@ -5,7 +5,6 @@
 **Cause.** A resume named no stop, so it lifted whichever it found.
 
 **Fix.** A resume echoes a `resume_nonce` that it has read from the same executor. The nonce changes with every stop call, with every stop id that a peer reports, and with the process. A lock orders the check, the marker's removal and the stops.
-The SDKs and `quorate resume` read it once and never again, because a second read would turn an earlier resume into a later one.
 
 | Option | Why not |
 | --- | --- |
@@ -13,6 +12,10 @@ The SDKs and `quorate resume` read it once and never again, because a second rea
 | A deadline in the request | It needs clocks, and a stop can be shorter than any usable deadline. |
 | Accept a bare resume on a connection that is younger than the stop | Only TLS proves that freshness, and a proxy that ends TLS hides it. An SDK's connection is older than its own stop. |
 | The nonce in `/v1/status` | A token with only `admin` cannot read that, and the rate limit applies to it. |
+
+**The first fix was incomplete.** Another independent tester (a model) delayed the query instead, by a silent name server or by packet loss (`earlier_resume_lifts_final_stop`, `slow_lookup_delays_resume_past_stop`). The query then read the later stop's nonce.
+The reply now also says for how long no stop has begun, and the client resumes only if its own command is younger than that. Both are durations on monotonic clocks. A slow reply errs toward the stop, so the client asks up to three times.
+The test is `resume_whose_query_is_delayed_ends_no_later_stop`.
 
 **Cost.** One more round trip. A bare resume gets 400 from cluster version 9 on, so until `upgrade finalize` the old clients work and the bug remains for them. A resume fails at some executors while a stop command is still calling.
 

@@ -7,6 +7,10 @@
 **Fix.** A start that ends without three running peers applies its rule to each other peer when it first hears that. A start with three running peers does so once one of those three has adopted the same stop, which covers a second lost disk.
 Comparing ids keeps two separate stops of single executors from spreading. A resume ends the rule.
 
+**That fix had a regression,** which an independent tester (a model) found as `resumed_stop_returns_to_all`. A backup held a stop whose id a second command had replaced, so no resume had revoked it. Four executors that had restarted without its owner adopted it,
+days later if need be. Two changes end that. A resume also revokes the last eight ids that its process has seen replaced. And three running peers rule a stop out whenever they appear, unless the own disk was empty or damaged: with one rolled-back disk, two holders remain.
+The tests are `backup_of_a_replaced_stop_does_not_stop_a_running_quorum` and `resume_revokes_the_stops_that_a_later_one_has_replaced`. A cold start beside such a backup still stops all if every executor has restarted between the two stops and the resume, as in 0.5.0.
+
 **The check** now excuses an executor only from its uninformed start until 2 s after it has heard a holder, and a cloned or replaced one only from its own confirmation.
 
 **A second bug, by reading for that check.** A clone's heartbeat acknowledged a stop for the original process, which still had a certificate and a lease. A confirmation now also waits for the leases of superseded processes.

@@ -638,6 +638,9 @@ components:
           type: boolean
           description: A resume has ended the stop with this `command_id`. The executor is stopped, but only a new id can become final.
         resume_nonce: { type: [integer, "null"], minimum: 0, description: In the reply to `GET /v1/stop`. }
+        stop_age_ms:
+          type: [number, "null"]
+          description: In that reply, for how long no stop has begun here. A client whose resume is older than that must not send it.
     OutcomePage:
       type: object
       additionalProperties: false

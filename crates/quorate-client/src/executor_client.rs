@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
@@ -32,6 +32,8 @@ use crate::certificates::MachineVerifier;
 use crate::directory::Target;
 use crate::options::{ClientOptions, Connector};
 
+/// A slow reply makes a stop look younger than it is, so a resume repeats its query.
+const MAX_STOP_QUERY_COUNT: usize = 3;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is silent for this long gets an HTTP/2 ping, and ends if that has no reply for as long again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2_500);
@@ -235,19 +237,29 @@ impl ExecutorClient {
         self.send_stop_request(SetStoppedRequest { is_stopped, ..SetStoppedRequest::default() }).await
     }
 
-    /// Like [`Self::set_stopped`], for a stop that should become final or force the recovery. A resume without a
-    /// `resume_nonce` reads one first.
-    pub async fn send_stop_request(&self, mut request: SetStoppedRequest) -> Result<StopState, ApiError> {
-        let mut client = self.connect().await?;
+    /// Like [`Self::set_stopped`], for a stop that should become final or force the recovery.
+    pub async fn send_stop_request(&self, request: SetStoppedRequest) -> Result<StopState, ApiError> {
         if !request.is_stopped && !request.is_query && request.resume_nonce.is_none() {
-            let state = client.set_stopped(SetStoppedRequest { is_query: true, ..request }).await?.into_inner();
-            // An executor of release 0.5.0 has resumed already.
-            if state.resume_nonce.is_none() {
-                return Ok(state);
-            }
-            request.resume_nonce = state.resume_nonce;
+            return self.resume_stops_before(Instant::now()).await;
         }
-        Ok(client.set_stopped(request).await?.into_inner())
+        Ok(self.connect().await?.set_stopped(request).await?.into_inner())
+    }
+
+    /// Lifts this executor's stop, unless a stop has begun there after `issued_at`.
+    pub async fn resume_stops_before(&self, issued_at: Instant) -> Result<StopState, ApiError> {
+        let mut client = self.connect().await?;
+        for _ in 0..MAX_STOP_QUERY_COUNT {
+            let query = SetStoppedRequest { is_query: true, ..SetStoppedRequest::default() };
+            let state = client.set_stopped(query).await?.into_inner();
+            // An executor of release 0.5.0 takes the query for the resume.
+            let Some(stop_age_ms) = state.stop_age_ms else { return Ok(state) };
+            if stop_age_ms >= issued_at.elapsed().as_secs_f64() * 1000.0 {
+                let request = SetStoppedRequest { resume_nonce: state.resume_nonce, ..SetStoppedRequest::default() };
+                return Ok(client.set_stopped(request).await?.into_inner());
+            }
+        }
+        Err(ErrorCode::Stopped
+            .with_message("a stop has begun, or the executor has started, after this resume was issued"))
     }
 
     /// `cursor` is `"earliest"`, `"latest"`, or the `next_cursor` of a page from this executor.

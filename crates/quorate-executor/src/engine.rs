@@ -263,7 +263,8 @@ impl Engine for ExecutorEngine {
             let SetStoppedRequest { is_stopped, command_id, forces_recovery, resume_nonce, is_query } = request;
             let mut state = StopState { is_stopped, ..StopState::default() };
             if is_query {
-                state.resume_nonce = Some(self.node.read_resume_nonce().await);
+                let (nonce, age_us) = self.node.read_resume_nonce().await;
+                (state.resume_nonce, state.stop_age_ms) = (Some(nonce), Some(age_us as f64 / 1000.0));
                 state.is_stopped = self.node.get_driver().disk.stop.is_applied();
             } else if !is_stopped {
                 self.node.resume(resume_nonce).await?;

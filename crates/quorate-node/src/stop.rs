@@ -40,9 +40,12 @@ impl<D: Driver> Node<D> {
     }
 
     /// Returns the value with which [`Self::resume`] ends the stops that have arrived so far, and no later one.
-    pub async fn read_resume_nonce(&self) -> u64 {
+    /// The second value is for how many microseconds no stop has begun here. A resume that was issued before that must fail.
+    pub async fn read_resume_nonce(&self) -> (u64, u64) {
         let _guard = self.stop_lock.lock().await;
-        self.query_resume_nonce().await
+        let nonce = self.query_resume_nonce().await;
+        let stop_us = self.call_tracker(|tracker, _| tracker.get_newest_stop_us()).await;
+        (nonce, stop_us.map_or(0, |stop_us| self.driver.get_monotonic_us().saturating_sub(stop_us)))
     }
 
     async fn query_resume_nonce(&self) -> u64 {

@@ -60,7 +60,7 @@ impl StopHistory {
         }
     }
 
-    fn revoke_stop(&mut self, id: StopId, resumed: ExecutorSet) {
+    pub fn revoke_stop(&mut self, id: StopId, resumed: ExecutorSet) {
         if let Some((_, known)) = self.revocations.iter_mut().flatten().find(|revocation| revocation.0 == id) {
             *known |= resumed;
         } else {

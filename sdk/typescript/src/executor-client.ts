@@ -19,6 +19,8 @@ import { type Method, ReconnectBackoff, Transport } from "./transport.js";
 import { checkArray, checkBoolean, checkKeys, checkSignal, checkString, checkUint64 } from "./validation.js";
 
 const MAX_FIND_COUNT = 1_000;
+/** A slow reply makes a stop look younger than it is, so a resume repeats its query. */
+const MAX_STOP_QUERY_COUNT = 3;
 
 export interface OutcomeFilter {
   /** Unix time. Outcomes from `sinceMs` up to but excluding `untilMs` match. */
@@ -80,13 +82,20 @@ export class ExecutorClient {
     return outcomes;
   }
 
-  /** Applies or lifts this executor's emergency stop. A resume fails if another stop arrives meanwhile. */
+  /** Applies or lifts this executor's emergency stop. A resume fails if a stop begins after this call. */
   async setStopped(isStopped: boolean): Promise<StopState> {
-    const request = { isStopped: checkBoolean("isStopped", isStopped), isQuery: !isStopped };
-    const state = await this.#callMethod(Executor.method.setStopped, request);
-    // Only a query returns a nonce. An executor of release 0.5.0 takes it for the resume.
-    const { resumeNonce } = state;
-    return resumeNonce === undefined ? state : this.#callMethod(Executor.method.setStopped, { resumeNonce });
+    const method = Executor.method.setStopped;
+    if (checkBoolean("isStopped", isStopped)) return this.#callMethod(method, { isStopped });
+    const issuedAtMs = monotonicClock.getTimeMs();
+    for (let queryCount = 0; queryCount < MAX_STOP_QUERY_COUNT; queryCount++) {
+      const state = await this.#callMethod(method, { isQuery: true });
+      const { resumeNonce, stopAgeMs } = state;
+      // An executor of release 0.5.0 takes the query for the resume.
+      if (resumeNonce === undefined || stopAgeMs === undefined) return state;
+      if (stopAgeMs >= monotonicClock.getTimeMs() - issuedAtMs) return this.#callMethod(method, { resumeNonce });
+    }
+    const detail = "a stop has begun, or the executor has started, after this resume was issued";
+    throw new RejectedError(503, "stopped", detail);
   }
 
   /**

@@ -208,7 +208,7 @@ async fn emergency_stop_works_while_the_token_exceeds_its_rate() {
             fixture.post(target, "").await,
             (
                 200,
-                json!({"executor": "us-east-1", "group": "g0", "group_count": 1, "is_stopped": is_stopped, "is_final": false, "is_revoked": false, "resume_nonce": null, "quorum_size": 2})
+                json!({"executor": "us-east-1", "group": "g0", "group_count": 1, "is_stopped": is_stopped, "is_final": false, "is_revoked": false, "resume_nonce": null, "stop_age_ms": null, "quorum_size": 2})
             )
         );
         assert_eq!(fixture.engine.state.borrow().is_stopped, is_stopped);

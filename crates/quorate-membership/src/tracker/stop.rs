@@ -11,6 +11,8 @@ use super::{Effect, MembershipTracker};
 
 /// A stop command waits for the members for this long after its last call.
 const COMMAND_LIFETIME_US: u64 = 3_000_000;
+/// With the present ids of seven executors, these fit the revocations of a [`StopHistory`](quorate_wire::StopHistory).
+const MAX_REPLACED_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Stops {
@@ -33,6 +35,10 @@ pub(super) struct Stops {
     final_stops: Vec<(StopId, u64)>,
     /// How many stop calls and stop ids this process has learned of.
     change_count: u64,
+    /// When the first call of the newest stop command arrived, or else when the process started.
+    newest_command_us: Option<u64>,
+    /// The ids that later ones have replaced since the last resume, oldest first. A backup can bring them back.
+    replaced_ids: Vec<StopId>,
     /// The driver has failed to store the flag of an adopted stop.
     is_flag_unstored: bool,
     missed: MissedStops,
@@ -45,8 +51,10 @@ struct MissedStops {
     unheard: ExecutorSet,
     /// The stop that each of those has reported.
     ids: [Option<StopId>; MAX_EXECUTOR_COUNT],
-    /// The peers that were running, if they formed a quorum.
+    /// The peers that have since formed a running quorum.
     running_quorum: ExecutorSet,
+    /// The disk was empty or damaged, and the start ended without such a quorum. A later one may include a second lost disk.
+    is_disk_lost: bool,
 }
 
 impl Stops {
@@ -70,12 +78,22 @@ impl MembershipTracker {
             // A rollback can bring back a stop that was lifted, until the start lifts it again.
             Some(stop)
                 if heartbeat.phase != Phase::Active && self.persistent_state.stops.has_lifted(sender, stop.id) => {}
-            Some(stop) => {
-                self.stops.change_count += u64::from(self.persistent_state.stops.get_stop(sender) != Some(stop.id));
-                self.persistent_state.stops.set_stop(sender, stop.id);
-            }
+            Some(stop) => self.record_stop_id(sender, stop.id),
             None if heartbeat.phase == Phase::Active => self.persistent_state.stops.lift_stop(sender),
             None => {}
+        }
+    }
+
+    fn record_stop_id(&mut self, executor: ExecutorIndex, id: StopId) {
+        let previous_id = self.persistent_state.stops.get_stop(executor);
+        self.persistent_state.stops.set_stop(executor, id);
+        let Stops { change_count, replaced_ids, .. } = &mut self.stops;
+        *change_count += u64::from(previous_id != Some(id));
+        if let Some(previous_id) =
+            previous_id.filter(|previous_id| *previous_id != id && !replaced_ids.contains(previous_id))
+        {
+            replaced_ids.push(previous_id);
+            replaced_ids.drain(..replaced_ids.len().saturating_sub(MAX_REPLACED_COUNT));
         }
     }
 
@@ -117,18 +135,27 @@ impl MembershipTracker {
         let id = id.filter(|&id| !self.persistent_state.stops.is_revoked(id));
         let Stops { command_us, command_id, .. } = self.stops;
         let is_deferred = command_us.is_some() && command_id > id && command_id == self.get_own_stop();
-        if is_deferred || id.is_some_and(|id| self.was_stop_final(id)) {
+        let was_final = id.is_some_and(|id| self.was_stop_final(id));
+        let is_new = id.is_none() || id != self.get_own_stop();
+        if is_new && !was_final {
+            self.stops.newest_command_us = Some(now_us);
+        }
+        if is_deferred || was_final {
             return;
         }
         (self.stops.command_us, self.stops.command_id) = (Some(now_us), id);
-        if id.is_none() || id != self.get_own_stop() {
+        if is_new {
             self.set_stop_id(id);
         }
     }
 
     pub fn handle_resume_command(&mut self) {
         (self.stops.missed, self.stops.final_stops) = Default::default();
-        self.persistent_state.stops.revoke_known_stops(self.cluster.get_own_index());
+        let own_index = self.cluster.get_own_index();
+        for id in std::mem::take(&mut self.stops.replaced_ids) {
+            self.persistent_state.stops.revoke_stop(id, ExecutorSet::from_index(own_index));
+        }
+        self.persistent_state.stops.revoke_known_stops(own_index);
         self.append_persistent_state();
     }
 
@@ -147,6 +174,11 @@ impl MembershipTracker {
         self.start.nonce.wrapping_add(self.stops.change_count)
     }
 
+    /// Returns a time after which no stop command has begun here.
+    pub fn get_newest_stop_us(&self) -> Option<u64> {
+        self.stops.newest_command_us
+    }
+
     fn get_own_stop(&self) -> Option<StopId> {
         self.persistent_state.stops.get_stop(self.cluster.get_own_index())
     }
@@ -154,14 +186,14 @@ impl MembershipTracker {
     /// `None` takes a new id, which no resume has revoked.
     fn set_stop_id(&mut self, id: Option<StopId>) {
         let id = id.unwrap_or(self.start.nonce.wrapping_add(self.log.appended_sequence));
-        self.persistent_state.stops.set_stop(self.cluster.get_own_index(), id);
-        self.stops.change_count += 1;
+        self.record_stop_id(self.cluster.get_own_index(), id);
         self.stops.id_sequence = self.append_persistent_state();
     }
 
     /// Keeps the id of this executor's stop in step with the driver's flag, and reports the members that a command lacks.
     pub(super) fn advance_stop(&mut self, now_us: u64) {
         self.send_lease.record_incarnations(&self.persistent_state.incarnations);
+        self.stops.newest_command_us.get_or_insert(now_us);
         self.adopt_missed_stops(now_us);
         if !self.local.is_stopped {
             (self.stops.expiry_slot, self.stops.command_us, self.stops.wait_start_times_us) = Default::default();
@@ -226,10 +258,7 @@ impl MembershipTracker {
     ///
     /// Such a quorum also lifts a stop that only a rollback has brought back.
     pub(super) fn decide_start_stop(&mut self, number: EpochNumber, is_discovery_over: bool) -> bool {
-        let running = (self.cluster.peers - self.stops.stopped_peers).filter(|peer| {
-            let peer = &self.peers[peer];
-            peer.has_current_heartbeat && peer.is_active() && peer.heartbeat.epoch.number >= number
-        });
+        let running = self.find_running_peers(number);
         let own_index = self.cluster.get_own_index();
         let was_lifted = |id| self.iter_replies(0).any(|(_, reply)| reply.stops.has_lifted(own_index, id));
         let is_restored = self.local.is_stopped && self.get_own_stop().is_some_and(was_lifted);
@@ -246,9 +275,16 @@ impl MembershipTracker {
         let is_decided = is_discovery_over || ids.is_empty() && !is_restored;
         if is_decided {
             self.adopt_stops(&ids);
-            self.stops.missed = missed;
+            self.stops.missed = MissedStops { is_disk_lost: !self.persistent_state.is_complete, ..missed };
         }
         is_decided
+    }
+
+    fn find_running_peers(&self, min_epoch_number: EpochNumber) -> ExecutorSet {
+        (self.cluster.peers - self.stops.stopped_peers).filter(|peer| {
+            let peer = &self.peers[peer];
+            peer.has_current_heartbeat && peer.is_active() && peer.heartbeat.epoch.number >= min_epoch_number
+        })
     }
 
     /// Applies the rule of a start to the peers that it has not heard. A quorum of running peers rules their stops out, until one
@@ -256,6 +292,10 @@ impl MembershipTracker {
     fn adopt_missed_stops(&mut self, now_us: u64) {
         if self.local.is_stopped {
             return self.stops.missed = MissedStops::default();
+        }
+        let running = self.find_running_peers(self.persistent_state.epochs.current.record.number);
+        if running.len() >= self.cluster.get_quorum_size() && !self.stops.missed.is_disk_lost {
+            self.stops.missed.running_quorum |= running;
         }
         let (history, Stops { missed, stopped_peers, .. }) = (&self.persistent_state.stops, &mut self.stops);
         let get_stop = |peer| history.get_stop(peer).filter(|_| stopped_peers.contains(peer));

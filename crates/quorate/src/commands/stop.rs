@@ -84,8 +84,11 @@ pub async fn run_stop(Arguments { client, timeout_s }: Arguments) -> anyhow::Res
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_resume(arguments: ClientArguments) -> anyhow::Result<ExitCode> {
+    let issued_at = Instant::now();
     let cluster = ClusterGroups::discover_unchecked(&arguments.load_options()?).await?;
-    let report = create_command(&arguments, cluster.groups, create_request(false)).apply().await;
+    let mut command = create_command(&arguments, cluster.groups, create_request(false));
+    command.0.iter_mut().for_each(|group| group.issued_at = issued_at);
+    let report = command.apply().await;
     arguments.print_effect(&report, &report);
     Ok(match (report.is_effective, report.failures.is_empty()) {
         (true, true) => ExitCode::SUCCESS,

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::fmt;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use quorate_api::proto::{SetStoppedRequest, StopState};
 use quorate_api::{ApiError, ErrorCode};
@@ -93,6 +93,8 @@ pub struct StopCommand {
     /// An executor that rejects the token is called with these, in their order.
     pub previous_tokens: Vec<Token>,
     pub request: SetStoppedRequest,
+    /// A resume ends no stop that began after this time.
+    pub issued_at: Instant,
     /// Replaces the id of `request` once a resume has revoked that.
     renewed_id: Cell<Option<u64>>,
     /// The executors whose last call in [`Self::repeat_until`] has failed.
@@ -111,6 +113,7 @@ impl StopCommand {
             executors,
             previous_tokens,
             request,
+            issued_at: Instant::now(),
             renewed_id: Cell::default(),
             last_failures: RefCell::default(),
         }
@@ -119,10 +122,14 @@ impl StopCommand {
     async fn call_executor(&self, executor: &ExecutorClient) -> Result<StopState, ApiError> {
         let renewed_id = self.renewed_id.get();
         let request = SetStoppedRequest { command_id: renewed_id.or(self.request.command_id), ..self.request };
-        let mut result = executor.send_stop_request(request).await;
+        let send_request = async |executor: &ExecutorClient| match request.is_stopped {
+            true => executor.send_stop_request(request).await,
+            false => executor.resume_stops_before(self.issued_at).await,
+        };
+        let mut result = send_request(executor).await;
         for token in &self.previous_tokens {
             if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::Unauthenticated)) {
-                result = executor.with_token(token).send_stop_request(request).await;
+                result = send_request(&executor.with_token(token)).await;
             }
         }
         if result.as_ref().is_ok_and(|state| state.is_revoked) && self.renewed_id.get() == renewed_id {

@@ -2,7 +2,9 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::time::Instant;
 
+use quorate_client::{ClientOptions, ExecutorClient};
 use quorate_cluster::FaultKind;
 
 use crate::cluster::{EXECUTOR_COUNT, TestCluster, wait_until};
@@ -73,4 +75,15 @@ async fn known_issue_group_that_is_down_until_the_timeout_misses_the_stop() {
     cluster.cluster.undo_fault(fault_id).unwrap();
     cluster.wait_until_active(EXECUTOR_COUNT).await;
     assert!(is_stopped(&cluster, EXECUTOR_COUNT).await, "g1 has returned without the stop");
+}
+
+#[tokio::test]
+async fn resume_whose_query_is_delayed_ends_no_later_stop() {
+    let cluster = TestCluster::start().await;
+    let options = ClientOptions::from_config(&cluster.cluster.get_client_config(0).unwrap()).unwrap();
+    let executor = ExecutorClient::list_from_options(&options).unwrap().remove(0);
+    let issued_at = Instant::now();
+    assert_eq!(cluster.run_command(&["stop"]).0, 0);
+    assert_eq!(executor.resume_stops_before(issued_at).await.unwrap_err().code, "stopped");
+    assert_eq!(cluster.run_command(&["resume"]).0, 0);
 }

@@ -1,6 +1,7 @@
 """Calls to one executor: the outcome stream, status, explanations and the emergency stop."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Sequence
 from typing import Self
 
@@ -22,6 +23,8 @@ from .v1.executor_pb2 import (
 from .v1.status_pb2 import ExecutorStatus, Explanation, FoundOutcomes, OutcomePage, StopState, StoredOutcome
 
 MAX_FIND_COUNT = 1_000
+# A slow reply makes a stop look younger than it is, so a resume repeats its query.
+MAX_STOP_QUERY_COUNT = 3
 
 
 class ExecutorClient:
@@ -67,13 +70,20 @@ class ExecutorClient:
         return outcomes
 
     async def set_stopped(self, is_stopped: bool) -> StopState:
-        """Applies or lifts this executor's emergency stop. A resume fails if another stop arrives meanwhile."""
-        request = SetStoppedRequest(is_stopped=is_stopped, is_query=not is_stopped)
-        state = await self._call_method("SetStopped", request, StopState)
-        # Only a query returns a nonce. An executor of release 0.5.0 takes it for the resume.
-        if not state.HasField("resume_nonce"):
-            return state
-        return await self._call_method("SetStopped", SetStoppedRequest(resume_nonce=state.resume_nonce), StopState)
+        """Applies or lifts this executor's emergency stop. A resume fails if a stop begins after this call."""
+        if is_stopped:
+            return await self._call_method("SetStopped", SetStoppedRequest(is_stopped=True), StopState)
+        issued_at = time.monotonic()
+        for _ in range(MAX_STOP_QUERY_COUNT):
+            state = await self._call_method("SetStopped", SetStoppedRequest(is_query=True), StopState)
+            # An executor of release 0.5.0 takes the query for the resume.
+            if not state.HasField("stop_age_ms"):
+                return state
+            if state.stop_age_ms >= (time.monotonic() - issued_at) * 1000:
+                request = SetStoppedRequest(resume_nonce=state.resume_nonce)
+                return await self._call_method("SetStopped", request, StopState)
+        message = "a stop has begun, or the executor has started, after this resume was issued"
+        raise RejectedError(503, "stopped", message)
 
     async def subscribe_outcomes(
         self,

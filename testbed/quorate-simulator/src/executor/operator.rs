@@ -28,7 +28,7 @@ impl Process {
         self.spawn(async move |node| {
             let driver = node.get_driver();
             if !is_stopped {
-                let nonce = node.read_resume_nonce().await;
+                let (nonce, _) = node.read_resume_nonce().await;
                 // The network delivers copies of the call later.
                 let has_resumed = node.resume(Some(nonce)).await.is_ok();
                 for _ in (0..RESUME_COPY_COUNT).filter(|_| has_resumed) {

@@ -224,7 +224,7 @@ fn start_world_with_missed_resume(is_down: bool) -> World {
 }
 
 /// Restarts all five, and returns those that are then stopped.
-fn restart_cluster(world: &mut World) -> ExecutorSet {
+pub fn restart_cluster(world: &mut World) -> ExecutorSet {
     let outage = world.apply_fault(FaultKind::PowerLoss.with_targets(ALL));
     world.undo_fault(outage);
     assert!(world.wait_until(TIMEOUT_US, World::is_ready));

@@ -3,7 +3,7 @@
 use quorate_simulator::{FaultKind, MS, SECOND, Settings, StopEvent, Trigger, World, create_topology};
 use quorate_types::{ExecutorIndex, ExecutorSet};
 
-use crate::emergency_stop::stop_executors;
+use crate::emergency_stop::{restart_cluster, stop_executors};
 use crate::fixture::*;
 
 const REPEAT_INTERVAL_US: u64 = 400 * MS;
@@ -142,5 +142,63 @@ fn clone_does_not_acknowledge_a_stop_for_the_process_that_holds_the_lease() {
     world.undo_fault(failure);
     world.run_for(3 * SECOND);
     assert!(get_intent(&world).sends.is_empty());
+    finish_run(&mut world);
+}
+
+/// E's backup has a stop whose id a second command has replaced. A, B, C and D have restarted without E since the resume.
+fn restore_backup_of_a_replaced_stop(restarts_before_resume: bool) -> ExecutorSet {
+    let mut world = start_world(create_settings());
+    stop_executors(&mut world, &ALL);
+    world.run_for(SECOND);
+    let backup = world.take_snapshot();
+    stop_executors(&mut world, &ALL);
+    world.run_for(SECOND);
+    if restarts_before_resume {
+        restart_cluster(&mut world);
+    }
+    world.set_stopped(to_set(&ALL), false);
+    world.run_for(SECOND);
+    let outage = world.apply_fault(to_rollback(backup).with_targets([E]));
+    let restart = kill_executors(&mut world, &[A, B, C, D]);
+    world.undo_fault(restart);
+    [A, B, C, D].into_iter().for_each(|index| await_activation(&mut world, index));
+    world.run_for(SECOND);
+    world.undo_fault(outage);
+    await_activation(&mut world, E);
+    world.run_for(SECOND);
+    world.find_stopped_executors() - to_set(&[E])
+}
+
+#[test]
+fn backup_of_a_replaced_stop_does_not_stop_a_running_quorum() {
+    assert_eq!([false, true].map(restore_backup_of_a_replaced_stop), [ExecutorSet::EMPTY; 2]);
+}
+
+#[test]
+fn resume_revokes_the_stops_that_a_later_one_has_replaced() {
+    let mut world = start_world(create_settings());
+    stop_executors(&mut world, &ALL);
+    world.run_for(SECOND);
+    let backup = world.take_snapshot();
+    stop_executors(&mut world, &ALL);
+    world.set_stopped(to_set(&ALL), false);
+    world.run_for(SECOND);
+    restart_executor(&mut world, E, to_rollback(backup));
+    assert_eq!(restart_cluster(&mut world) - to_set(&[E]), ExecutorSet::EMPTY);
+}
+
+#[test]
+fn rolled_back_disk_adopts_the_stop_when_another_holder_returns() {
+    let mut world = start_world(create_settings());
+    let backup = world.take_snapshot();
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
+    stop_executors(&mut world, &[A, B, C]);
+    let [outage, _] = [B, C].map(|index| kill_executors(&mut world, &[index]));
+    restart_executor(&mut world, A, to_rollback(backup));
+    world.undo_fault(partition);
+    await_activation(&mut world, A);
+    assert!(world.find_stopped_executors().is_empty(), "no running executor has heard of the stop");
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_stopped_executors() == to_set(&[A, B])));
     finish_run(&mut world);
 }

@@ -402,7 +402,7 @@ class FoundOutcomes(_message.Message):
     def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., outside_retention_ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class StopState(_message.Message):
-    __slots__ = ("executor", "is_stopped", "quorum_size", "is_final", "group", "group_count", "is_revoked", "resume_nonce")
+    __slots__ = ("executor", "is_stopped", "quorum_size", "is_final", "group", "group_count", "is_revoked", "resume_nonce", "stop_age_ms")
     EXECUTOR_FIELD_NUMBER: _ClassVar[int]
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     QUORUM_SIZE_FIELD_NUMBER: _ClassVar[int]
@@ -411,6 +411,7 @@ class StopState(_message.Message):
     GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     IS_REVOKED_FIELD_NUMBER: _ClassVar[int]
     RESUME_NONCE_FIELD_NUMBER: _ClassVar[int]
+    STOP_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     executor: str
     is_stopped: bool
     quorum_size: int
@@ -419,7 +420,8 @@ class StopState(_message.Message):
     group_count: int
     is_revoked: bool
     resume_nonce: int
-    def __init__(self, executor: _Optional[str] = ..., is_stopped: bool = ..., quorum_size: _Optional[int] = ..., is_final: bool = ..., group: _Optional[str] = ..., group_count: _Optional[int] = ..., is_revoked: bool = ..., resume_nonce: _Optional[int] = ...) -> None: ...
+    stop_age_ms: float
+    def __init__(self, executor: _Optional[str] = ..., is_stopped: bool = ..., quorum_size: _Optional[int] = ..., is_final: bool = ..., group: _Optional[str] = ..., group_count: _Optional[int] = ..., is_revoked: bool = ..., resume_nonce: _Optional[int] = ..., stop_age_ms: _Optional[float] = ...) -> None: ...
 
 class ClearedAlarms(_message.Message):
     __slots__ = ("executor", "alarm_count", "quorum_size")
