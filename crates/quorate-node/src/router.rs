@@ -437,11 +437,12 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let verified = node.recovery.blocks.lock().get_verified_block();
         let mut accounts = node.spending.lock_accounts();
         accounts.set_verified_block(verified.slot, verified.time_ms / 1000);
-        let report = self.spending_reporter.poll_report(&mut accounts, now_us, receivers);
+        let poll_report = || self.spending_reporter.poll_report(&mut accounts, now_us, receivers);
+        let reports = Vec::from_iter(std::iter::from_fn(poll_report));
         node.spending.publish_checks(&accounts);
         node.append_spending_records(Vec::from_iter(accounts.poll_loss_end()));
         drop(accounts);
-        if let Some(report) = report {
+        for report in reports {
             self.channel.send_frame(now_us, receivers, &Frame::Spending(report), Delivery::REPAIR);
         }
     }

@@ -3,17 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use quorate_spending::{Accounts, SpendingMeter, UnsummedLandings};
+use quorate_spending::{Accounts, LandingId, SpendingMeter, UnsummedLandings};
 use quorate_types::{ExecutorIndex, OutcomeFilter, PeriodCaps, Slot};
 use quorate_wire::{CatchUpFrame, LogRecord, SpendingCopy, SpendingLoss, SpendingRecord};
 
 use crate::{Driver, Node};
 
 const SUM_INTERVAL_US: u64 = 50_000;
-/// The sums wait this long for a landing's charge or for a damaged outcome, and then count as unknown.
+/// The sums wait this long for a damaged outcome or for a peer's sum past a lost charge, and then count as unknown. They wait
+/// for a provisional landing until its period ends.
 const CHARGE_TIMEOUT_US: u64 = 30_000_000;
 /// With more landings without a charge, they do so at once.
 const MAX_UNKNOWN_COUNT: usize = 1_000_000;
+/// A pass reads this many of those again that are still unknown.
+const MAX_RETRY_COUNT: usize = 64;
 
 #[derive(Default)]
 struct Sums {
@@ -22,6 +25,8 @@ struct Sums {
     read_slot: Slot,
     /// The slot at which the sums have stopped, and since when.
     waiting_since: Option<(Slot, u64)>,
+    /// The unknown landing that was last read again.
+    retried: Option<LandingId>,
 }
 
 impl Sums {
@@ -44,8 +49,12 @@ impl Sums {
             return;
         }
         let (_, since_us) = *self.waiting_since.get_or_insert((summed_slot, now_us));
-        if has_dropped || now_us > since_us + CHARGE_TIMEOUT_US || self.landings.unknown.len() > MAX_UNKNOWN_COUNT {
+        let has_timed_out = now_us > since_us + CHARGE_TIMEOUT_US;
+        let is_lost = has_timed_out && (!is_read || self.landings.has_lost_charge());
+        if has_dropped || is_lost || self.landings.count_unknown_landings() > MAX_UNKNOWN_COUNT {
             accounts.skip_landings(&mut self.landings, verified_slot);
+        } else if has_timed_out {
+            accounts.skip_earlier_landings(&mut self.landings);
         }
     }
 }
@@ -141,6 +150,7 @@ impl<D: Driver> Node<D> {
             };
             // The store lacks the landings of its gap, as it does those that the retention has dropped.
             let gap_end_slot = self.get_gap_end_slot().unwrap_or(0);
+            self.retry_unknown_landings(&mut sums).await;
             let is_read = self.read_landings(&mut sums.landings, &mut sequence, slots.0).await;
             let (watermark, now_us) =
                 (self.get_view().retention_watermark.max(gap_end_slot), self.driver.get_monotonic_us());
@@ -156,18 +166,25 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    /// Reads the outcomes from `sequence` on, and again those that lacked their charges. Returns false if one is damaged.
-    async fn read_landings(&self, landings: &mut UnsummedLandings, sequence: &mut u64, summed_slot: Slot) -> bool {
-        while let Some(&(_, key)) = landings.unknown.first()
-            && let Ok(Some(outcome)) = self.driver.read_outcome(key).await
-            && outcome.details.charge.is_some()
-            && !outcome.is_provisional
-        {
-            landings.unknown.pop_first();
-            landings.add_outcome(&outcome);
+    /// Reads the landings that lacked their charges again, from where the last call has stopped.
+    async fn retry_unknown_landings(&self, Sums { landings, retried, .. }: &mut Sums) {
+        let mut retry_count = 0;
+        while retry_count < MAX_RETRY_COUNT {
+            *retried = landings.find_unknown_landing(*retried);
+            let (Some(landing_id @ (_, key)), unknown_count) = (*retried, landings.count_unknown_landings()) else {
+                return;
+            };
+            if let Ok(stored) = self.driver.read_outcome(key).await {
+                landings.update_landing(landing_id, stored.as_ref());
+            }
+            retry_count += usize::from(landings.count_unknown_landings() >= unknown_count);
         }
+    }
+
+    /// Reads the outcomes from `sequence` on. Returns false if one is damaged.
+    async fn read_landings(&self, landings: &mut UnsummedLandings, sequence: &mut u64, summed_slot: Slot) -> bool {
         let end_sequence = self.driver.get_store_status().outcome_count;
-        while *sequence < end_sequence && landings.unknown.len() <= MAX_UNKNOWN_COUNT {
+        while *sequence < end_sequence && landings.count_unknown_landings() <= MAX_UNKNOWN_COUNT {
             let page = self
                 .driver
                 .search_outcomes(*sequence..end_sequence, CatchUpFrame::MAX_ITEM_COUNT, &OutcomeFilter::default())

@@ -29,7 +29,9 @@ mod reporter;
 mod reservations;
 mod settlements;
 mod start_check;
+mod sum_bounds;
 mod sums;
+mod unsummed;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -50,7 +52,8 @@ pub use self::reporter::SpendingReporter;
 pub use self::reservations::Reservations;
 pub use self::settlements::Settlements;
 use self::start_check::StartCheck;
-pub use self::sums::{CapUsage, UnsummedLandings};
+pub use self::sums::CapUsage;
+pub use self::unsummed::{LandingId, UnsummedLandings};
 
 /// Together about 100 us on AMD EPYC. `journal/caps-under-load.md` has the measurements.
 const LOCK_ATTEMPT_COUNT: usize = 500;
@@ -190,9 +193,11 @@ pub struct Accounts {
     start_check: StartCheck,
     sum_position: SumPosition,
     unsummed_amounts: BTreeMap<(AccountId, Slot), u64>,
+    /// No peer's sum can continue from before this slot, because the unsummed amounts are merged.
+    merged_slot: Slot,
     /// The ledger's slot at the earliest activation that this executor or a source has had.
     first_slot: Option<Slot>,
-    /// A peer's report counts only if it repeats this number, and so is later than the last end of a coverage check.
+    /// The number of coverage checks that have ended here. The peers' reports repeat it, which shows that they are later.
     round: u64,
 }
 
@@ -212,6 +217,7 @@ impl Accounts {
             start_check: StartCheck::default(),
             sum_position: SumPosition::default(),
             unsummed_amounts: BTreeMap::new(),
+            merged_slot: 0,
             first_slot: None,
             round: 0,
         }

@@ -9,7 +9,7 @@ use crate::{Accounts, sums};
 
 /// A range takes at most 20 bytes, and the rest of its [`SpentUnits`] 42.
 const MAX_RECORD_RANGE_COUNT: usize = 2_048;
-/// With more accounts the sums are recorded as unknown, and a start takes them from the peers.
+/// Further sums are recorded as unknown, and a start takes them from the peers.
 const MAX_RECORD_SUM_COUNT: usize = 4_096;
 
 /// Returns the records of a log in which the first units of each cap are spent. `sums` are those of the landings through
@@ -75,12 +75,22 @@ impl Accounts {
         // These records may reach the log after a later loss, so they end none.
         records.extend(Some(self.get_loss()).filter(|&loss| loss != SpendingLoss::None).map(SpendingRecord::Loss));
         records.extend(self.first_slot.map(SpendingRecord::FirstSlot));
-        records.push(if self.by_id.len() <= MAX_RECORD_SUM_COUNT {
-            SpendingRecord::Sums(self.sum_position, self.by_id.iter().map(|(&id, account)| (id, account.sum)).collect())
-        } else {
-            SpendingRecord::Sums(SumPosition { gap_time_s: self.verified_time_s + 1, ..self.sum_position }, Vec::new())
-        });
+        records.push(self.create_sums_record());
         records
+    }
+
+    /// Omits the sums that their position implies.
+    fn create_sums_record(&self) -> SpendingRecord {
+        let mut position = self.sum_position;
+        let is_listed = |&(id, sum): &(AccountId, Option<LandedSum>)| {
+            sum.map(|sum| sum.amount) != sums::create_empty_sum(position, id).map(|sum| sum.amount)
+        };
+        let mut sums = self.by_id.iter().map(|(&id, account)| (id, account.sum)).filter(is_listed).collect_vec();
+        if let Some((newest, _)) = sums.last().filter(|_| sums.len() > MAX_RECORD_SUM_COUNT) {
+            position.gap_time_s = position.gap_time_s.max(newest.period_start_s + 1);
+            sums.drain(..sums.len() - MAX_RECORD_SUM_COUNT);
+        }
+        SpendingRecord::Sums(position, sums)
     }
 
     /// A replay may restore units that were dropped just before, which the comparison then drops again.

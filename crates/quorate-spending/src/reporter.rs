@@ -12,6 +12,8 @@ const PASS_INTERVAL_US: u64 = 1_000_000;
 /// The interval while an account is unchecked here or at a peer, and after a peer's return.
 const URGENT_PASS_INTERVAL_US: u64 = 50_000;
 const REPORT_INTERVAL_US: u64 = 2_000;
+/// A caller that polls less often gets the reports of at most this time at once.
+const MAX_REPORT_LAG_US: u64 = 32_000;
 const BURST_INTERVAL_US: u64 = 250_000;
 const REFRESH_INTERVAL_US: u64 = 1_000_000;
 /// A report has about this many ranges, and so fits one packet. A page counts as [`PAGE_RANGE_COUNT`] more.
@@ -46,7 +48,7 @@ impl SpendingReporter {
         }
     }
 
-    /// Does the periodic work of the active executor. Returns the report that is due for `active_peers`.
+    /// Does the periodic work of the active executor. Returns the next report that is due for `active_peers`.
     pub fn poll_report(
         &mut self,
         accounts: &mut Accounts,
@@ -79,10 +81,11 @@ impl SpendingReporter {
         }
         let cursor = self.cursor.or(accounts.by_id.keys().next().map(|&id| (id, 0)))?;
         self.is_urgent &= self.cursor.is_some();
+        let due_us = self.cursor.map_or(now_us, |_| self.reported_us + REPORT_INTERVAL_US);
         let pages;
         (pages, self.cursor) = accounts.create_pages(cursor);
         self.is_urgent |= pages.iter().any(|page| !page.is_checked);
-        self.reported_us = now_us;
+        self.reported_us = due_us.max(now_us.saturating_sub(MAX_REPORT_LAG_US));
         let mut rounds = self.peer_rounds;
         rounds[accounts.own_index] = self.nonce.wrapping_add(accounts.round);
         let (verified_slot, min_period_start_s) = (accounts.verified_slot, accounts.periods.get_min_start_s());
@@ -105,23 +108,23 @@ impl SpendingReporter {
         self.peer_rounds[peer] = report.rounds[peer];
         accounts.raise_min_period(report.min_period_start_s);
         let mut records = Vec::new();
-        // Each page has another account, so the end of one's check leaves the others recent.
-        let is_recent = report.rounds[accounts.own_index] == self.nonce.wrapping_add(accounts.round);
+        let round =
+            Some(report.rounds[accounts.own_index].wrapping_sub(self.nonce)).filter(|&round| round <= accounts.round);
         for page in &report.pages {
             self.is_urgent |= !page.is_checked;
-            records.extend(accounts.apply_page(peer, report, page, is_recent));
+            records.extend(accounts.apply_page(peer, report, page, round));
         }
         records
     }
 }
 
 impl Accounts {
-    /// Opens the unchecked accounts of the present period, so that their checks precede the first intent. Returns whether
-    /// there is one.
+    /// Opens the unchecked accounts of the present period, so that their checks precede the first intent, and those without a
+    /// sum, which a peer then reports. Returns whether one is unchecked.
     fn open_unchecked_accounts(&mut self) -> bool {
         let ids = self.iter_present_accounts().map(|(_, id)| id);
-        let ids = ids.filter(|&id| !self.is_checked(id)).collect_vec();
-        ids.iter().filter(|&&id| self.open_account(id).is_some()).count() > 0
+        let ids = ids.filter(|&id| !self.is_checked(id) || self.find_sum(id).is_none()).collect_vec();
+        ids.iter().filter(|&&id| self.open_account(id).is_some() && !self.is_checked(id)).count() > 0
     }
 
     /// Returns the pages of one report from `cursor` on, and the cursor of the next unless they end the pass.
@@ -158,17 +161,18 @@ impl Accounts {
         (pages, None)
     }
 
-    /// `is_recent` says that the page is later than this executor's start, and than the last end of a coverage check.
+    /// `round` is the one of this process that `report` repeats, unless the peer has heard none.
     fn apply_page(
         &mut self,
         peer: ExecutorIndex,
         report: &SpendingReport,
         page: &AccountPage,
-        is_recent: bool,
+        round: Option<u64>,
     ) -> Vec<SpendingRecord> {
-        let (id, quorum_size) = (page.spent.account, self.quorum_size);
+        let (id, quorum_size, next_round) = (page.spent.account, self.quorum_size, self.round + 1);
         let (is_checked, maximum) = (self.is_checked(id), self.get_maximum(id.cap));
         let Some(account) = self.open_account(id) else { return Vec::new() };
+        let is_recent = round.is_some_and(|round| round >= account.check.min_round);
         account.avoid_spent_units(page.spent.ranges.iter_ranges(), page.window.clone());
         page.reserved.iter_ranges().for_each(|range| account.allocator.avoid_range(range));
         let common = account.comparison.record_spent_units(peer, page, quorum_size);
@@ -181,7 +185,8 @@ impl Accounts {
         if has_ended_check {
             account.check.held_for.remove(peer);
             account.comparison.discard_absences();
-            self.round += 1;
+            account.check.min_round = next_round;
+            self.round = next_round;
         } else if !page.is_checked {
             account.check.held_for.insert(peer);
         } else if is_checked && is_recent && account.check.held_for.is_empty() {

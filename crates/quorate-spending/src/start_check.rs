@@ -4,16 +4,21 @@
 //!   [`SpendingLoss`] and none has [`SpendingLoss::AnyDisk`]. The start's own copies usually suffice. Otherwise the reports supply the rest, account by account.
 //!   They name no intents, so a peer counts only once it has settled the reservations of its first report.
 //! - Or it passes the **coverage check**: the units that it and enough peers for a quorum have spent, and that none of
-//!   them has reserved, number at least the sum of the landed charges. Every quorum then blocks that many units. If no
+//!   them has reserved, number at least the sum of the landed charges, or its bound. Every quorum then blocks that many units. If no
 //!   executor has some of them any more, free ones are spent in their place.
 //!
 //! A period that starts after the expiry of all lost reservations needs no check.
 
 use quorate_types::{Cap, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
-use quorate_wire::{AccountId, AccountPage, SpendingCopy, SpendingLoss, SpendingRecord};
+use quorate_wire::{AccountId, AccountPage, LandedSum, SpendingCopy, SpendingLoss, SpendingRecord};
 
 use crate::Accounts;
 use crate::range_set::{ALL_UNITS, RangeSet, count_units};
+
+/// A sum's bound gets free units only after the absent executors have had this long to complete the sum.
+const BOUND_DELAY_S: u64 = 5;
+/// Those units stay spent, so a bound that needs more than this part of a cap waits instead.
+const MAXIMUM_PER_BOUND_SURPLUS: u64 = 100;
 
 /// The peers whose used units this executor has.
 #[derive(Clone, Copy, Default)]
@@ -78,6 +83,10 @@ pub struct AccountCheck {
     peers: [PeerUnits; MAX_EXECUTOR_COUNT],
     /// The unchecked peers whose spent units this executor takes over. It drops no unit meanwhile.
     pub held_for: ExecutorSet,
+    /// A peer's page counts only if its report repeats at least this round, and so is later than the last end of a check.
+    pub min_round: u64,
+    /// See `sum_bounds.rs`.
+    pub sum_bound: Option<LandedSum>,
 }
 
 impl AccountCheck {
@@ -238,8 +247,8 @@ impl Accounts {
             }
         }
         if !has_coverage && !sources.are_sufficient(self.peers, self.quorum_size, self.start_check.loss) {
-            if reporters == self.peers && self.is_period_open(id) {
-                self.replace_lost_units(id);
+            if let Some(amount) = self.find_replaced_amount(id, reporters).filter(|_| self.is_period_open(id)) {
+                self.replace_lost_units(id, amount);
             }
             return false;
         }
@@ -247,21 +256,35 @@ impl Accounts {
         account.check.has_passed = true;
         account.comparison.discard_absences();
         self.round += 1;
+        account.check.min_round = self.round;
         true
     }
 
-    /// Returns the amount that the coverage check needs, once the sum includes every lost and every spent unit's landing.
-    fn find_covered_amount(&self, id: AccountId) -> Option<u64> {
-        let (account, sum) = self.by_id.get(&id).zip(self.find_sum(id))?;
+    /// Returns the amount that the coverage check needs, if `sum` includes every lost and every spent unit's landing.
+    fn find_covered_amount(&self, id: AccountId, sum: Option<LandedSum>) -> Option<u64> {
+        let (account, sum) = self.by_id.get(&id).zip(sum)?;
         // A unit of a later landing must not stand in for a lost one.
         let min_slot = account.get_spent_slot().max(self.start_check.lost_slot);
         (self.start_check.lost_time_s.is_some() && sum.slot >= min_slot).then_some(sum.amount)
     }
 
-    /// Spends as many free units as the sum exceeds those of all executors. It takes the lowest, so that all unchecked executors
+    /// Returns the amount that free units may complete: the sum once all peers are `reporters`, or else its bound, in which
+    /// the provisional landings of other tokens have no units.
+    fn find_replaced_amount(&self, id: AccountId, reporters: ExecutorSet) -> Option<u64> {
+        if let Some(amount) = self.find_covered_amount(id, self.find_sum(id)) {
+            return (reporters == self.peers).then_some(amount);
+        }
+        let account = self.by_id.get(&id).filter(|_| reporters.len() + 1 >= self.quorum_size)?;
+        let amount = self.find_covered_amount(id, account.check.sum_bound)?;
+        let is_due = self.verified_time_s >= self.start_check.lost_time_s? + BOUND_DELAY_S;
+        let max_surplus = self.get_maximum(id.cap) / MAXIMUM_PER_BOUND_SURPLUS;
+        (is_due && amount.saturating_sub(account.count_used_units()) <= max_surplus).then_some(amount)
+    }
+
+    /// Spends as many free units as `amount` exceeds the used ones. It takes the lowest, so that all unchecked executors
     /// choose the same. The coverage check counts units and not their landings, so it stays sound.
-    fn replace_lost_units(&mut self, id: AccountId) {
-        let Some((amount, account)) = self.find_covered_amount(id).zip(self.by_id.get_mut(&id)) else { return };
+    fn replace_lost_units(&mut self, id: AccountId, amount: u64) {
+        let Some(account) = self.by_id.get_mut(&id) else { return };
         let mut missing_count = amount.saturating_sub(account.count_used_units());
         if missing_count == 0 {
             return;
@@ -278,7 +301,9 @@ impl Accounts {
     }
 
     fn has_coverage(&self, id: AccountId) -> bool {
-        let Some((account, amount)) = self.by_id.get(&id).zip(self.find_covered_amount(id)) else { return false };
+        let Some(account) = self.by_id.get(&id) else { return false };
+        let sums = [self.find_sum(id), account.check.sum_bound];
+        let Some(amount) = sums.into_iter().find_map(|sum| self.find_covered_amount(id, sum)) else { return false };
         let held =
             RangeSet::find_common(account.check.peers.iter().map(|units| &units.held), self.quorum_size - 1, ALL_UNITS);
         let mut covered = RangeSet::find_common([&held, account.get_spent()], 2, ALL_UNITS);

@@ -1,18 +1,14 @@
 //! The exact sum of each account: the charges in the outcomes of the verified blocks. It is the same at every executor, so
 //! one that lacks a charge takes a peer's sum. Only the coverage check and the status need it.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use quorate_types::{Cap, IntentKey, Outcome, Slot};
+use quorate_types::{Cap, Slot};
 use quorate_wire::{AccountId, LandedSum, SumPosition};
 
-use crate::Accounts;
 use crate::account::Account;
+use crate::{Accounts, UnsummedLandings};
 
 /// An account is kept until a landing's period starts this long after its end.
 const ACCOUNT_RETENTION_S: u64 = 60;
-/// Bounds the memory of a start that sums a long history.
-const MAX_CHARGED_COUNT: usize = 1 << 20;
 
 /// One cap in the period of the verified block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,51 +21,6 @@ pub struct CapUsage {
     /// The further units that this executor cannot reserve.
     pub reserved: u64,
     pub period_end_s: u64,
-}
-
-/// The landings beyond [`SumPosition::slot`] that this executor has read.
-#[derive(Default)]
-pub struct UnsummedLandings {
-    amounts: BTreeMap<(AccountId, Slot), u64>,
-    /// The landings whose charges were unknown.
-    pub unknown: BTreeSet<(Slot, IntentKey)>,
-    /// The newest of the landings in `amounts`. A repair can append a recent outcome to the store a second time.
-    charged: BTreeSet<(Slot, IntentKey)>,
-}
-
-impl UnsummedLandings {
-    /// Takes each outcome once, and again if it is among `unknown`. A provisional charge may be another token's, so it is unknown.
-    pub fn add_outcome(&mut self, outcome: &Outcome) {
-        match (outcome.get_signature(), outcome.details.charge.as_ref().filter(|_| !outcome.is_provisional)) {
-            (None, _) => {}
-            (Some(_), None) => _ = self.unknown.insert((outcome.slot, outcome.key)),
-            (Some(_), Some(charge))
-                if charge.amounts.is_empty() || !self.charged.insert((outcome.slot, outcome.key)) => {}
-            (Some(_), Some(charge)) => {
-                if self.charged.len() > MAX_CHARGED_COUNT {
-                    self.charged.pop_first();
-                }
-                let has_failed = outcome.details.execution.error.is_some();
-                for &(cap, amount) in charge.amounts.iter().filter(|(cap, _)| cap.is_charged(has_failed)) {
-                    let id = AccountId { period_start_s: charge.period_start_s, cap };
-                    let sum = self.amounts.entry((id, outcome.slot)).or_default();
-                    *sum = sum.saturating_add(amount);
-                }
-            }
-        }
-    }
-
-    /// Returns the last slot through `max_slot` to which a sum through `slot` can advance.
-    fn find_known_slot(&self, slot: Slot, max_slot: Slot) -> Slot {
-        let unknown = self.unknown.range((slot + 1, IntentKey([0; 16]))..).next();
-        unknown.map_or(max_slot, |&(unknown_slot, _)| max_slot.min(unknown_slot - 1)).max(slot)
-    }
-
-    fn discard_through(&mut self, slot: Slot) {
-        self.amounts.retain(|&(_, landing_slot), _| landing_slot > slot);
-        self.unknown = self.unknown.split_off(&(slot + 1, IntentKey([0; 16])));
-        self.charged = self.charged.split_off(&(slot + 1, IntentKey([0; 16])));
-    }
 }
 
 /// Returns the sum of an account that no summed landing has charged.
@@ -100,8 +51,7 @@ impl Accounts {
             let Some(sum) = &mut account.sum else { continue };
             let start_slot = sum.slot.max(self.sum_position.slot);
             sum.slot = landings.find_known_slot(start_slot, slot);
-            let amounts = landings.amounts.range((id, start_slot + 1)..(id, sum.slot + 1));
-            sum.amount = amounts.fold(sum.amount, |total, (_, &amount)| total.saturating_add(amount));
+            sum.amount = sum.amount.saturating_add(landings.sum_amounts(id, start_slot, sum.slot));
         }
         self.sum_position.slot = landings.find_known_slot(self.sum_position.slot, slot);
         // A quorum has agreed on the period of a landing, whereas one wrong block time would discard the present account.
@@ -109,13 +59,30 @@ impl Accounts {
         let starts_s = self.by_id.keys().map(|id| id.period_start_s);
         let start_s = starts_s.take_while(|start_s| start_s + ACCOUNT_RETENTION_S <= newest_start_s).last();
         self.raise_min_period(start_s.unwrap_or(0));
-        landings.discard_through(self.sum_position.slot);
+        landings.amounts.retain(|(id, _), _| id.period_start_s >= self.periods.get_min_start_s());
+        landings.discard_through(self.sum_position.slot, slot);
+        self.merged_slot = landings.merged_slot;
+        if self.sum_position.slot < slot {
+            self.refresh_sum_bounds(landings, slot);
+        }
         self.sum_position.slot == slot
+    }
+
+    /// Gives up on the unknown landings from before the present period, so that its sums need not wait for them.
+    pub fn skip_earlier_landings(&mut self, landings: &mut UnsummedLandings) {
+        let start_s = self.periods.find_period(self.verified_time_s).start;
+        while let Some(entry) = landings.unknown.first_entry().filter(|entry| entry.get().time_s < start_s) {
+            let ((slot, _), landing) = entry.remove_entry();
+            self.sum_position.gap_time_s = self.sum_position.gap_time_s.max(landing.time_s + 1);
+            for (_, account) in self.by_id.iter_mut().take_while(|(id, _)| id.period_start_s <= landing.time_s) {
+                account.sum.take_if(|sum| sum.slot < slot);
+            }
+        }
     }
 
     /// Gives up on the landings through `slot`, which is verified. Their periods' sums are unknown until a peer has them.
     pub fn skip_landings(&mut self, landings: &mut UnsummedLandings, slot: Slot) {
-        landings.discard_through(slot);
+        landings.discard_through(slot, slot);
         self.sum_position = SumPosition { slot, gap_time_s: self.verified_time_s + 1 };
         for (_, account) in self.by_id.iter_mut().filter(|(id, _)| id.period_start_s <= self.verified_time_s) {
             account.sum.take_if(|sum| sum.slot < slot);
@@ -142,7 +109,8 @@ impl Accounts {
     /// removed, the executors can disagree on whether it applies to a landing.
     pub(crate) fn adopt_sum(&mut self, id: AccountId, sum: LandedSum) {
         let own = self.find_sum(id).unwrap_or(LandedSum { slot: self.sum_position.slot, amount: 0 });
-        if let Some(account) = self.by_id.get_mut(&id).filter(|_| sum.slot >= own.slot && sum.amount >= own.amount) {
+        let is_further = sum.slot >= own.slot.max(self.merged_slot) && sum.amount >= own.amount;
+        if let Some(account) = self.by_id.get_mut(&id).filter(|_| is_further) {
             account.sum = Some(sum);
         }
     }

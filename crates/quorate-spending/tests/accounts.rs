@@ -2,6 +2,8 @@
 
 #[path = "accounts/periods.rs"]
 mod periods;
+#[path = "accounts/sums.rs"]
+mod sums;
 
 use std::ops::Range;
 

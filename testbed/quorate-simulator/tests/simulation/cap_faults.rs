@@ -1,5 +1,7 @@
 //! A cap holds, and its remainder stays usable, while quorums change and disks are lost.
 
+mod sums;
+
 use quorate_simulator::{ChainSettings, FaultId, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
 use quorate_types::{ExecutorIndex, OutcomeStatus, Priority, RefusalReason, RequestFlags};
 
