@@ -25,3 +25,9 @@ Both need a report from a peer that has damage itself. It travels in the upper 2
    next round, and a collision, to defeat that.
 3. A peer without a later intact record first sent no report, so two executors waited for each other (seed 10351). Only an inherited hash needs that condition of the peers.
 4. An appended replica was charged to its cap a second time (seeds 253, 529): the sums had passed the first record before its damage.
+
+**The price of the rule of every peer.** It relies on one intact copy, as the fault model does. If every copy is gone and a later outcome has the hash, the quarantine ends, and the id can land twice:
+`known_issue_outcome_that_every_disk_has_lost_is_forgotten_if_a_later_one_has_its_hash`. The disks then look exactly as after a repair that has appended the right replica, so only a longer key on disk can tell the two apart.
+
+Seed 7201003 showed this, with three executors and a hash of no bits. One executor had the last intact copy and was cut off. The damaged record's disk was wiped, so the simulator no longer saw any damage, and wiped the last copy too, against its own
+rule. It now refuses that one wipe: of the only intact copy, while a peer has inherited the hash. An operator has the same trap, because `/readyz?intact=true` ignores an inherited hash.

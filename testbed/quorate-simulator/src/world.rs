@@ -39,6 +39,8 @@ pub struct World {
     faults: Vec<Option<Fault>>,
     /// The executors that have lost synced data and have not completed a recovery since.
     damaged: ExecutorSet,
+    /// The outcomes that have had a damaged record. Its disk may be gone, and its peers may have only its hash.
+    once_damaged_outcomes: Vec<Outcome>,
     /// The last start of each executor that a clone may have superseded.
     cloned_starts: [Option<u32>; MAX_EXECUTOR_COUNT],
     /// When and where a process has first reported that no member has an intact disk.
@@ -64,6 +66,7 @@ impl World {
             clients: Clients::default(),
             faults: Vec::new(),
             damaged: ExecutorSet::EMPTY,
+            once_damaged_outcomes: Vec::new(),
             cloned_starts: Default::default(),
             first_loss_report: None,
         };
@@ -414,6 +417,18 @@ impl World {
         }
         (self.damaged | ExecutorSet::from_index(target)).len() < self.environment.history.quorum_size
             && damaged_outcomes.iter().all(|outcome| self.has_other_copies(target, outcome))
+            && !self.once_damaged_outcomes.clone().iter().any(|outcome| self.has_last_copy(target, outcome))
+    }
+
+    /// Returns whether only `target` has an intact record of `outcome`, while a peer has inherited its hash.
+    fn has_last_copy(&mut self, target: ExecutorIndex, outcome: &Outcome) -> bool {
+        let all = self.environment.settings.topology.get_all_executors();
+        let is_inherited = all
+            .iter()
+            .filter_map(|index| self.find_process(index))
+            .any(|process| process.has_inherited_damage(outcome.key));
+        let has_copy = |&index: &ExecutorIndex| self.access_disk(index, |disk| disk.store.has_synced_copy(outcome));
+        is_inherited && all.iter().filter(has_copy).eq([target])
     }
 
     /// Returns whether `outcome` can be repaired without the disk of `target`.
@@ -447,6 +462,7 @@ impl World {
         for outcome in self.access_disk(target, |disk| disk.store.outcomes.clone()) {
             if self.has_other_copies(target, &outcome) && self.environment.random.random_bool(fraction) {
                 self.damage_outcome(target, outcome.key);
+                self.once_damaged_outcomes.push(outcome);
             }
         }
     }

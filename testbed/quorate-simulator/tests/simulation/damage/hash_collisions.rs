@@ -246,3 +246,17 @@ fn known_issue_expired_outcomes_with_one_hash_stay_quarantined_on_three_disks() 
     partitions.into_iter().for_each(|fault| world.undo_fault(fault));
     await_repair(&mut world);
 }
+
+/// Beyond the fault model. The later record cannot be told from a replica that a repair has appended.
+#[test]
+#[should_panic(expected = "has landed twice")]
+fn known_issue_outcome_that_every_disk_has_lost_is_forgotten_if_a_later_one_has_its_hash() {
+    let mut world = start_world(create_settings());
+    let [lost, _] = [0, 1].map(|number| land_colliding_intent(&mut world, number, A, 10 * SECOND));
+    ALL.into_iter().for_each(|index| world.damage_outcome(index, lost));
+    ALL.into_iter().for_each(|index| world.scrub_store(index));
+    world.run_for(15 * SECOND);
+    world.fire_trigger(&create_colliding_trigger(0, A));
+    world.run_for(5 * SECOND);
+    assert_eq!(world.get_history().iter_landings(lost).count(), 1, "the id has landed twice");
+}
