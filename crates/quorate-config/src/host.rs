@@ -101,3 +101,17 @@ impl fmt::Debug for HostAddress {
         fmt::Display::fmt(self, formatter)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Without its final dot, a lookup tries the name in each search domain first.
+    #[test]
+    #[should_panic(expected = "the name has changed: name=quorate.trading.svc.cluster.local.")]
+    fn known_issue_absolute_dns_name_loses_its_final_dot() {
+        for name in ["quorate.trading.svc.cluster.local", "quorate.trading.svc.cluster.local."] {
+            assert_eq!(name.parse::<Host>().unwrap().to_string(), name, "the name has changed: name={name}");
+        }
+    }
+}

@@ -195,4 +195,19 @@ mod tests {
             assert_eq!(alarms.clear().unwrap(), expected, "highest_slot={highest_slot}");
         }
     }
+
+    /// No start recognizes a backup, so `fetch_annotations` passes `is_restored` only for an empty or a damaged disk.
+    #[test]
+    #[should_panic(expected = "the peer's alarm is not adopted: is_backup=true")]
+    fn known_issue_backup_does_not_adopt_a_later_alarm() {
+        for is_backup in [false, true] {
+            let path = tempfile::tempdir().unwrap();
+            if is_backup {
+                DataDirectory::format(path.path(), [1; 16], 0).unwrap();
+            }
+            let alarms = Alarms::open(DataDirectory::open(path.path(), [1; 16], 0).unwrap()).unwrap();
+            alarms.adopt_record(AlarmRecord { count: 1, highest_slot: 5, cause: 1, subject: [7; 64] }, !is_backup);
+            assert_eq!(alarms.get_count(), 1, "the peer's alarm is not adopted: is_backup={is_backup}");
+        }
+    }
 }

@@ -400,3 +400,18 @@ fn higher_claim_is_released_once_a_quorum_of_current_incarnations_has_spent_the_
     assert!(reservations.is_empty());
     assert_eq!(executor.count_blocked_units(), Some(2));
 }
+
+/// Each landing's units are followed by those of a released claim, as after a burst of redundant bots.
+#[test]
+#[should_panic(expected = "the remainder gets no claim: released_unit_count=100")]
+fn known_issue_fragmented_cap_refuses_a_transfer_that_fits() {
+    for released_unit_count in [0, 100] {
+        let executor = Executor::start(0, 1_000_000, 0..5);
+        let starts = (0..3_000).map(|index| index * (100 + released_unit_count));
+        starts.for_each(|start| executor.spend_units(start..start + 100));
+        let (mut accounts, charge) = (executor.meter.lock_accounts(), create_charge(700_000));
+        assert!(accounts.has_room(&charge));
+        let claim = accounts.issue_claim(&charge, 0, [].into_iter(), &Reservations::default());
+        assert!(claim.is_some(), "the remainder gets no claim: released_unit_count={released_unit_count}");
+    }
+}

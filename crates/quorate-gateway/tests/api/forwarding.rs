@@ -7,6 +7,7 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use quorate_api::proto::executor_client::ExecutorClient;
 use quorate_api::proto::{CallBatch, ReplyBatch, StreamOutcomesRequest, intent_answer, reply};
 use quorate_api::{Intent, format_intent_json};
+use quorate_client::{Client, ClientOptions, Endpoint};
 use quorate_cluster::emulator::PortAllocator;
 use quorate_config::{ClusterPlan, GroupId, InitializedCluster, TlsIdentity, initialize_cluster};
 use quorate_gateway::{Engine, Gateway, GatewaySettings, NodeState, Preview, Rejection, Reply, serve};
@@ -460,4 +461,49 @@ async fn stopped_executor_starts_no_intent_of_another_group_and_answers_its_know
     // A client in doubt resends its intent after the window, and needs a final answer.
     let expired = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent(1) };
     assert_eq!(groups.submit(&expired).await.0, 200);
+}
+
+/// The cursor names executor 3. The stream must go on with another one, or answer 410.
+#[tokio::test]
+#[should_panic(expected = "the stream lacks the outcomes of g1: crashed_index=3")]
+async fn known_issue_one_crashed_executor_removes_its_group_from_the_outcome_stream() {
+    for crashed_index in [4, 3] {
+        let mut groups = TwoGroups::start();
+        [4, 5].into_iter().for_each(|index| groups.gateways[index] = None);
+        groups.add_outcomes(1, 0..1);
+        let (_, page) = groups.read_outcomes("earliest".into(), 1).await;
+        [4, 5].into_iter().for_each(|index| groups.start_gateway(index));
+        groups.gateways[crashed_index] = None;
+        groups.add_outcomes(1, 1..2);
+        let target = format!("/v1/outcomes?cursor={}&wait_ms=100", page["next_cursor"].as_str().unwrap());
+        // Only the control may need longer, on a busy machine.
+        let deadline = Instant::now() + Duration::from_secs(if crashed_index == 3 { 4 } else { 60 });
+        loop {
+            let (status, page) = groups.send_request(&target, None).await;
+            if status == 410 || page["outcomes"].as_array().is_some_and(|rows| !rows.is_empty()) {
+                break;
+            }
+            assert!(Instant::now() < deadline, "the stream lacks the outcomes of g1: crashed_index={crashed_index}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the pin leads that of the owner: lead_slots=2")]
+async fn known_issue_sdk_pins_an_intent_to_the_slot_of_another_group() {
+    for lead_slots in [0, 2] {
+        let groups = TwoGroups::start();
+        let (pin_slot, newest_slot) = (READY.pin_slot + lead_slots, READY.newest_slot + lead_slots);
+        for engine in &groups.engines[..3] {
+            engine.state.send_replace(NodeState { pin_slot, newest_slot, ..READY });
+        }
+        let member = groups.cluster.configs[0].get_own_member();
+        let endpoint = Endpoint { name: member.name.clone(), region: "us".into(), url: member.api_url.to_string() };
+        let mut options = ClientOptions::new(vec![endpoint], groups.cluster.tokens[0].clone());
+        options.ca_pem = Some(groups.ca_pem.clone());
+        let client = Client::connect(options).await.unwrap();
+        client.submit(&Intent { window_ms: 10_000, ..groups.create_foreign_intent(0) }).await.unwrap();
+        let requests = Vec::from_iter(OWNERS.iter().flat_map(|&index| groups.engines[index].list_requests()));
+        assert_eq!(requests[0].pinned_slot, READY.pin_slot, "the pin leads that of the owner: lead_slots={lead_slots}");
+    }
 }

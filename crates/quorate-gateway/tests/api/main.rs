@@ -1,5 +1,6 @@
 //! The gateway and the Rust SDK over real sockets, in front of a scripted engine.
 
+mod alarms;
 mod alerts;
 mod backups;
 mod bad_input;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quorate_client::{Client, ClientOptions, ClusterSubscription, Endpoint};
-use quorate_types::{BlockTime, IntentKey};
+use quorate_types::{BlockTime, IntentKey, Outcome, OutcomeDetails};
 
 use crate::fixture::{Fixture, wait_until};
 use crate::held_requests::{open_unread_connection, start_request};
@@ -61,4 +61,38 @@ async fn subscription_leaves_an_executor_whose_reads_hang() {
     let keys = read_first_keys(client.subscribe_outcomes(cursor, None).unwrap()).await;
     hanging.engine.blocks_calls.store(false, Relaxed);
     assert_eq!(keys, [IntentKey([1; 16]).to_string()]);
+}
+
+/// An error would tell the bot of the gap.
+#[tokio::test]
+#[should_panic(expected = "outcomes are skipped without an error: has_retention=true")]
+async fn known_issue_subscription_that_resumes_behind_the_retention_skips_outcomes() {
+    const OUTCOME_COUNT: usize = 20_000;
+    for has_retention in [false, true] {
+        let fixture = Fixture::start();
+        add_outcome(&fixture, IntentKey([1; 16]), TIME_MS);
+        let client = Client::connect(fixture.get_client_options()).await.unwrap();
+        let cursor = client.subscribe_outcomes("earliest", None).unwrap().read_page().await.unwrap().next_cursor;
+        let store = &fixture.engine.store;
+        fixture.engine.add_outcomes((0..OUTCOME_COUNT).map(|index| Outcome {
+            is_slot_bound: true,
+            details: OutcomeDetails { time_ms: NonZeroU64::new(TIME_MS + 400), ..OutcomeDetails::default() },
+            ..create_outcome(IntentKey::from_intent_id(&format!("@1000:{index}")))
+        }));
+        fixture.engine.state.send_modify(|state| state.checkpoint = BlockTime { slot: 1_004, time_ms: TIME_MS + 800 });
+        if has_retention {
+            store.set_retention_watermark(1_003);
+            wait_until(async || store.scan(0, OUTCOME_COUNT).unwrap().outcomes.len() < OUTCOME_COUNT).await;
+        }
+        let (mut subscription, mut row_count) = (client.subscribe_outcomes(&cursor, None).unwrap(), 0);
+        let has_error = loop {
+            let Ok(page) = subscription.read_page().await else { break true };
+            row_count += page.outcomes.len();
+            if page.checkpoint_time_ms == Some(TIME_MS + 800) {
+                break false;
+            }
+        };
+        let is_exact = if has_error { has_retention } else { row_count == OUTCOME_COUNT };
+        assert!(is_exact, "outcomes are skipped without an error: has_retention={has_retention} row_count={row_count}");
+    }
 }

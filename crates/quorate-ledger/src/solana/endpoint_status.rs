@@ -267,4 +267,23 @@ mod tests {
         status.record_probe_answer(add_seconds(10));
         assert!(status.is_up(add_seconds(10)));
     }
+
+    /// A nearer executor's copy of each transaction has landed through the same endpoint.
+    #[test]
+    #[should_panic(expected = "the endpoint is down: rejects_late_copies=true")]
+    fn known_issue_endpoint_that_rejects_copies_of_landed_transactions_is_down() {
+        for rejects_late_copies in [false, true] {
+            let (mut status, start) = (EndpointStatus::default(), Instant::now());
+            for height in 0..20 {
+                let now = start + Duration::from_millis(400 * u64::from(height));
+                if rejects_late_copies {
+                    status.record_rejection(now, Signature([height; 64]));
+                } else {
+                    status.record_transaction_answer(now);
+                }
+                status.record_block(now, height.into(), true);
+                assert!(status.is_up(now), "the endpoint is down: rejects_late_copies={rejects_late_copies}");
+            }
+        }
+    }
 }

@@ -406,3 +406,34 @@ fn unaudited_landings_are_read_from_the_first_intact_copy() {
     file.write_all_at(&copy, file.metadata().unwrap().len() / 2).unwrap();
     assert_eq!(read_summary(&fixture.get_data_dir(0)).0.unaudited_keys, [IntentKey([7; 16])].into());
 }
+
+/// Writes a released log whose one frame has `record`.
+fn replace_log(data_dir: &Path, record: &[u8]) {
+    let directory = data_dir.join("log");
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::create_dir(&directory).unwrap();
+    let payload = [&(record.len() as u32).to_le_bytes(), record].concat();
+    let (length, checksum) = (payload.len() as u32, xxhash_rust::xxh3::xxh3_64(&payload));
+    let header = [&[0; 24][..], &length.to_le_bytes(), &checksum.to_le_bytes()].concat();
+    let frame = [&header[..], &crc32fast::hash(&header).to_le_bytes(), &payload].concat();
+    std::fs::write(directory.join("000000000000.segment"), frame).unwrap();
+}
+
+/// 0.4.0 logs the request of a pending intent without a vote, and refuses the intent after a restart.
+#[test]
+#[should_panic(expected = "the accepted intent is not migrated: is_closed=false")]
+fn known_issue_migration_forgets_an_accepted_intent_without_a_vote() {
+    for is_closed in [true, false] {
+        let (root, key) = (extract_archive("0.4.0"), IntentKey::from_intent_id("pending"));
+        let data_dir = root.path().join("cluster/data/east-1");
+        // The version, the variant and the kind of an ordinary intent, its deadline, its record and its request.
+        let (ballot_count, close) = (0_u8, is_closed.then_some((0_u64, 0_u8, false)));
+        let request = (None::<u8>, 100_u64, [1_u8; 8], None::<u8>, 0_u8);
+        let record = (6_u8, 0_u8, key, 0_u8, 1_000_u64, (ballot_count, close), vec![request]);
+        replace_log(&data_dir, &postcard::to_allocvec(&record).unwrap());
+        let (disk, copies) = read_summary(&data_dir);
+        assert_eq!(disk.requests[&key].len(), 1);
+        let has_copy = copies.iter().any(|copy| copy.outcome.key == key);
+        assert!(has_copy, "the accepted intent is not migrated: is_closed={is_closed}");
+    }
+}

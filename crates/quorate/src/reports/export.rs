@@ -187,4 +187,16 @@ mod tests {
             assert_eq!(rows.iter().map(|row| &row[3]).collect::<Vec<_>>(), [expected]);
         }
     }
+
+    /// Spreadsheets also split at semicolons and tabs outside of quotes.
+    #[test]
+    #[should_panic(expected = "the id is split: separator=';'")]
+    fn known_issue_semicolon_or_tab_in_an_id_splits_its_csv_cell() {
+        for separator in [',', ';', '\t'] {
+            let outcome = StoredOutcome { intent_id: Some(format!("desk{separator}=1+1")), ..StoredOutcome::default() };
+            let row = String::from_utf8(format_batch(vec![outcome], ExportFormat::Csv).unwrap()).unwrap();
+            let separator_count = String::from_iter(row.split('"').step_by(2)).matches([',', ';', '\t']).count();
+            assert_eq!(separator_count + 1, CSV_COLUMNS.len(), "the id is split: separator={separator:?}");
+        }
+    }
 }

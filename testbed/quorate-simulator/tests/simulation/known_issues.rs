@@ -1,5 +1,9 @@
 //! Schedules in which a promise does not hold. Each test is expected to fail, and names the journal's file on its cause.
 
+mod live_quorum;
+mod lost_requests;
+mod missed_alarms;
+
 use quorate_simulator::load::Figures;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
 use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, create_topology};
