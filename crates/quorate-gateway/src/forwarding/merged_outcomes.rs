@@ -160,8 +160,11 @@ impl MergedReader {
         OutcomePage {
             outcomes: Vec::new(),
             next_cursor: Vec::from_iter(self.groups.iter().map(format_cursor)).join(GROUP_SEPARATOR),
-            position: headers().map(get_position).sum(),
-            end_position: headers().map(|header| header.end_position.max(get_position(header))).sum(),
+            // The position of an unavailable group is the client's own, which nobody has checked.
+            position: headers().map(get_position).fold(0, u64::saturating_add),
+            end_position: headers()
+                .map(|header| header.end_position.max(get_position(header)))
+                .fold(0, u64::saturating_add),
             // `None` is the least value.
             checkpoint_slot: headers().map(|header| header.checkpoint_slot).min().flatten(),
             checkpoint_time_ms: headers().map(|header| header.checkpoint_time_ms).min().flatten(),
@@ -253,5 +256,23 @@ impl GroupSource {
         };
         let pages = self.forwarder.call_in_turn(self.group, &targets, open_stream).await?;
         Ok(pages.map(|page| page?.to_page()).boxed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursors_of_unavailable_groups_cannot_overflow_the_position() {
+        let create_progress = |index| GroupProgress {
+            group: GroupId(index),
+            header: OutcomePage { next_cursor: format!("v2.0.{}.1", u64::MAX), ..OutcomePage::default() },
+            is_available: false,
+        };
+        let (groups, (pages, unreturned_pages)) = (Vec::from([0, 1].map(create_progress)), Default::default());
+        let header =
+            MergedReader { groups, pages, unreturned_pages, max_length: 1, has_one_group: false }.create_header();
+        assert_eq!((header.position, header.end_position), (u64::MAX, u64::MAX));
     }
 }

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::rpc::{Base58, Call, CallError};
+use super::rpc::{Base58, Call, CallError, deserialize_slot};
 use super::tip::Position;
 use crate::{Block, BlockEntry};
 
@@ -61,9 +61,11 @@ pub(super) fn create_block_call(slot: Slot, details: &str, is_final: bool) -> Ca
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct BlockJson<'a> {
+    #[serde(deserialize_with = "deserialize_slot")]
     block_height: Slot,
     /// The Clock sysvar's Unix time after the block, so all nodes agree. It is null at a node that has not stored it.
     block_time: Option<u64>,
+    #[serde(deserialize_with = "deserialize_slot")]
     parent_slot: Slot,
     blockhash: Base58<Hash>,
     previous_blockhash: Base58<Hash>,
@@ -219,4 +221,37 @@ fn parse_signers(transaction: &Value) -> Option<(BlockEntry, Vec<Address>)> {
 fn parse_signature(text: &str) -> Option<Signature> {
     let mut signature = [0; 64];
     five8::decode_64(text, &mut signature).ok().map(|()| Signature(signature))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::rpc::Context;
+    use super::*;
+
+    #[test]
+    fn slots_and_heights_that_would_overflow_are_rejected() {
+        let hash = Hash::default().to_string();
+        let reply = json!({
+            "blockHeight": 7, "parentSlot": 8, "absoluteSlot": 9, "slot": 9, "blockhash": hash, "previousBlockhash": hash,
+        });
+        let list_results = |reply: &Value| {
+            let text = reply.to_string();
+            [
+                serde_json::from_str::<BlockJson>(&text).is_ok(),
+                serde_json::from_str::<Position>(&text).is_ok(),
+                serde_json::from_str::<Context>(&text).is_ok(),
+            ]
+        };
+        assert_eq!(list_results(&reply), [true; 3]);
+        for (field, expected) in [
+            ("blockHeight", [false, false, true]),
+            ("parentSlot", [false, true, true]),
+            ("absoluteSlot", [true, false, true]),
+            ("slot", [true, true, false]),
+        ] {
+            let mut reply = reply.clone();
+            reply[field] = u64::MAX.into();
+            assert_eq!(list_results(&reply), expected, "field={field}");
+        }
+    }
 }

@@ -19,7 +19,8 @@ use tokio::sync::watch;
 use super::rate_limiter::{Priority, compute_backoff};
 use super::redaction::describe_url;
 use super::rpc::{
-    Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, parse_accounts,
+    Call, CallError, ClusterCheck, Contextual, MAX_SLOT, Node, Reply, create_accounts_call, create_error,
+    parse_accounts,
 };
 use super::tip::{Position, create_latest_block_call, parse_latest_block};
 use crate::LedgerError;
@@ -394,11 +395,11 @@ impl NodePool {
                 self.status.lock().health_error = Some(format!("the start waits for a healthy node; {message}"));
             }
             let lag_slots = match &health {
-                Err(CallError::Rpc(error)) => error.data["numSlotsBehind"].as_u64().unwrap_or(0),
+                Err(CallError::Rpc(error)) => error.data["numSlotsBehind"].as_u64().unwrap_or(0).min(MAX_SLOT),
                 _ => 0,
             };
             // Not every provider offers the method.
-            let shred_slot = shred_slot.parse_result().unwrap_or(0);
+            let shred_slot = shred_slot.parse_result::<Slot>().unwrap_or(0).min(MAX_SLOT);
             let received_at = Instant::now();
             Ok(Probe {
                 processed: epoch.parse_result()?,

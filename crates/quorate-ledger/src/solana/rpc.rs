@@ -106,6 +106,17 @@ impl Reply {
     }
 }
 
+/// No chain reaches this slot or height, and sums of a few such values cannot overflow.
+pub(super) const MAX_SLOT: Slot = 1 << 48;
+
+/// Reads a slot or a block height of at most [`MAX_SLOT`].
+pub(super) fn deserialize_slot<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Slot, D::Error> {
+    match Slot::deserialize(deserializer)? {
+        slot @ ..=MAX_SLOT => Ok(slot),
+        slot => Err(D::Error::custom(format_args!("expected a slot or height of at most {MAX_SLOT}, got {slot}"))),
+    }
+}
+
 /// A result, and the slot of the bank that it was read from.
 #[derive(Deserialize)]
 pub(super) struct Contextual<T> {
@@ -115,6 +126,7 @@ pub(super) struct Contextual<T> {
 
 #[derive(Deserialize)]
 pub(super) struct Context {
+    #[serde(deserialize_with = "deserialize_slot")]
     pub slot: Slot,
 }
 

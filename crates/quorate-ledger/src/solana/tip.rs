@@ -21,7 +21,7 @@ use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{
     Base58, Call, CallError, ClusterCheck, Contextual, MIN_CONTEXT_SLOT_CODE, Reply, create_accounts_call,
-    create_error, parse_accounts,
+    create_error, deserialize_slot, parse_accounts,
 };
 use super::tip_readings::{TipReading, TipReadings};
 use crate::{HeightAnchor, LedgerError};
@@ -47,9 +47,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The Solana slot and the height of one block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub(super) struct Position {
-    #[serde(rename = "absoluteSlot")]
+    #[serde(rename = "absoluteSlot", deserialize_with = "deserialize_slot")]
     pub solana_slot: Slot,
-    #[serde(rename = "blockHeight")]
+    #[serde(rename = "blockHeight", deserialize_with = "deserialize_slot")]
     pub height: Slot,
 }
 
@@ -111,6 +111,7 @@ pub(super) struct Tip {
 #[serde(rename_all = "camelCase")]
 struct BlockhashJson {
     blockhash: Base58<Hash>,
+    #[serde(deserialize_with = "deserialize_slot")]
     last_valid_block_height: Slot,
 }
 
