@@ -32,8 +32,11 @@ fn concurrent_commands_all_become_final() {
     let mut command_ids = vec![start_us + 1, start_us + 2, start_us, start_us + 3];
     while !command_ids.is_empty() {
         assert!(world.get_time_us() < start_us + TIMEOUT_US, "not final: command_ids={command_ids:?}");
-        for &id in &command_ids {
-            world.repeat_stop(to_set(&ALL), id);
+        // Each executor gets the calls in another order.
+        for step in 0..command_ids.len() {
+            for index in ALL {
+                world.repeat_stop(to_set(&[index]), command_ids[(step + index) % command_ids.len()]);
+            }
             world.run_for(REPEAT_INTERVAL_US / command_ids.len() as u64);
         }
         command_ids.retain(|&id| !is_final(&world, id));
