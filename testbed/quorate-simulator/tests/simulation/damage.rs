@@ -515,3 +515,31 @@ fn audit_completes_a_landing_whose_hash_is_still_inherited() {
     }
     finish_run(&mut world);
 }
+
+/// Without `idle_s`, the checkpoint has not passed the damaged records. See `bug-damaged-tail-blocks-all-exports.md`.
+#[test]
+#[should_panic(expected = "checkpoints stand still: idle_s=0")]
+fn known_issue_damaged_newest_records_of_one_disk_stop_the_checkpoints_while_an_executor_is_down() {
+    for idle_s in [8, 0] {
+        let (mut world, live) = (start_world(create_settings()), [A, B, C, D]);
+        kill_executors(&mut world, &[E]);
+        let mut keys = Vec::new();
+        for intent_number in 0..40 {
+            keys.push(world.fire_trigger(&Trigger { intent_number, is_abandoned: true, ..create_trigger(A) }).key);
+            world.run_for(100 * MS);
+        }
+        world.run_for(idle_s * SECOND);
+        let outage = kill_executors(&mut world, &live);
+        keys[15..].iter().for_each(|&key| world.damage_outcome(A, key));
+        world.undo_fault(outage);
+        live.into_iter().for_each(|index| await_activation(&mut world, index));
+        let slot = world.get_history().ledger.get_newest_slot(world.get_time_us());
+        world.run_for(60 * SECOND);
+        let stalled = to_set(&live).filter(|index| world.find_node_state(index).unwrap().checkpoint.slot <= slot);
+        let damaged_count = world.count_damaged_outcomes();
+        assert!(
+            stalled.is_empty(),
+            "checkpoints stand still: idle_s={idle_s} {stalled:?} damaged_count={damaged_count}"
+        );
+    }
+}

@@ -1,6 +1,6 @@
 //! A change of `period_s` finds the present count, also in a quorum that has only its sum.
 
-use quorate_simulator::{FaultKind, MS, SECOND, Settings, World};
+use quorate_simulator::{CapSettings, FaultKind, MS, SECOND, Settings, World};
 
 use super::{MAXIMUM, create_cap_with_period, overdraw_cap};
 use crate::cap_claims::{create_capped_trigger, start_capped_world, sum_transfers};
@@ -98,5 +98,45 @@ fn period_that_a_document_without_caps_has_ended_does_not_return() {
         world.undo_fault(outage);
         world.run_until(52 * SECOND);
         assert_eq!(overdraw_cap(&mut world, &ALL), MAXIMUM, "absent={absent:?}");
+    }
+}
+
+fn create_minute_cap(maximum: u64) -> CapSettings {
+    CapSettings { maximum, ..create_cap_with_period(60).unwrap() }
+}
+
+/// In these 30 s the first document permits 36, and the second 30. See `bug-longer-period-drops-earlier-counts.md`.
+#[test]
+#[should_panic(expected = "more has landed than either document permits: first_period_s=10")]
+fn known_issue_longer_period_with_a_higher_maximum_drops_the_counts_of_earlier_periods() {
+    for first_cap in [create_minute_cap(30), create_cap_with_period(10).unwrap()] {
+        let mut world = start_world(Settings { cap: Some(first_cap), ..create_settings() });
+        for start_s in [62, 72, 82] {
+            world.run_until(start_s * SECOND);
+            overdraw_cap(&mut world, &ALL);
+        }
+        world.apply_cap(to_set(&ALL), create_minute_cap(30));
+        world.run_for(SECOND);
+        overdraw_cap(&mut world, &ALL);
+        let (sum, first_period_s) = (sum_transfers(&world), first_cap.period_s);
+        assert!(sum <= 36, "more has landed than either document permits: first_period_s={first_period_s} sum={sum}");
+    }
+}
+
+/// Both documents have room in the second 10 s. See `bug-longer-period-drops-earlier-counts.md`.
+#[test]
+#[should_panic(expected = "nothing has landed: first_period_s=60")]
+fn known_issue_shorter_period_with_a_lower_maximum_blocks_the_rest_of_the_longer_one() {
+    let short_cap = create_cap_with_period(10).unwrap();
+    for first_cap in [short_cap, create_minute_cap(6 * MAXIMUM)] {
+        let mut world = start_world(Settings { cap: Some(first_cap), ..create_settings() });
+        world.run_until(62 * SECOND);
+        for number in 1..=MAXIMUM {
+            world.fire_trigger(&create_capped_trigger(&world, number, A));
+        }
+        world.run_for(SECOND);
+        world.apply_cap(to_set(&ALL), short_cap);
+        world.run_until(75 * SECOND);
+        assert!(overdraw_cap(&mut world, &ALL) > 0, "nothing has landed: first_period_s={}", first_cap.period_s);
     }
 }

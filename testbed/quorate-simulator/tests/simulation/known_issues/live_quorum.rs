@@ -1,7 +1,7 @@
 //! A live quorum that lands nothing, or never settles its members. Each test first runs its schedule without the trigger.
 
-use quorate_simulator::{FaultKind, SECOND, Settings, Trigger, World};
-use quorate_types::ExecutorIndex;
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_types::{ExecutorIndex, Priority, RequestFlags, TokenId};
 
 use crate::collisions::start_global_world;
 use crate::fixture::*;
@@ -59,5 +59,37 @@ fn known_issue_cut_route_between_two_regions_changes_the_members_without_end() {
             world.get_history().ledger.records.len() - earlier_count
         });
         assert!(record_count <= 2, "the members keep changing: peers={peers:?} record_count={record_count}");
+    }
+}
+
+/// One token sends 10,000 calls per second that start nothing: expired intents, or settlements of unused ids.
+#[test]
+#[should_panic(expected = "the intent with a high priority has not landed: settles=true")]
+fn known_issue_settlements_of_one_token_cause_rejections_for_another() {
+    for settles in [false, true] {
+        let mut world = start_world(Settings { max_live_count: Some(1_000), ..create_settings() });
+        // The longer round trips reduce the rate of terminations.
+        world.apply_fault(FaultKind::Delay { delay_us: 20 * MS, jitter_us: 0 }.with_targets(ALL));
+        world.run_for(SECOND);
+        let token = Some(TokenId::from_name("flood"));
+        let flood = Trigger { token, settles, window_ms: 0, is_abandoned: true, ..create_trigger(A) };
+        let flags = RequestFlags { priority: Priority::High, ..RequestFlags::default() };
+        let token = Some(TokenId::from_name("other"));
+        let mut keys = Vec::new();
+        for intent_number in 0..10_000 {
+            if intent_number % 500 == 250 {
+                keys.push(
+                    world
+                        .fire_trigger(&Trigger { intent_number, token, flags, is_abandoned: true, ..create_trigger(A) })
+                        .key,
+                );
+            } else {
+                world.fire_trigger(&Trigger { intent_number, ..flood });
+            }
+            world.run_for(100);
+        }
+        world.run_for(SECOND);
+        let missed_count = keys.iter().filter(|&&key| world.get_history().iter_landings(key).count() == 0).count();
+        assert_eq!(missed_count, 0, "the intent with a high priority has not landed: settles={settles}");
     }
 }
