@@ -11,7 +11,7 @@ like those of an ordinary start, and it voted at once. Ids landed twice, and a r
 | Through the open slot | Chosen. It costs one slot on the simulated ledger, and one finality on Solana. |
 | Also `lifetime_slots` more, for transactions in flight | It is the only complete rule, but adds 3.2 s or 6.4 s to every start after a power loss. Used only once a block has a landing that no disk knew. |
 
-A start with an active source copies that one's outcomes, and waits for nothing, so a restart beside a serving quorum is unchanged.
+A start with a quorum of active sources waits for nothing, so a restart beside a serving quorum is unchanged. [One active source was too few](bug-backups-trust-lagging-active-peer.md).
 
 **What remains.** Every voter is rolled back, no landing follows the backups, and a transaction that they have forgotten is delayed through the whole restore. The disks and the blocks then equal those of an idle cluster after a power loss,
 so only the unconditional wait could tell. `known_issue_five_backups_that_lack_only_a_transaction_in_flight_land_its_id_twice` shows it.

@@ -260,7 +260,14 @@ impl Engine for ExecutorEngine {
 
     fn set_stopped(&self, request: SetStoppedRequest) -> io::Result<StopState> {
         let result = futures::executor::block_on(async {
-            let SetStoppedRequest { is_stopped, command_id, forces_recovery, resume_nonce, is_query } = request;
+            let SetStoppedRequest {
+                is_stopped,
+                command_id,
+                forces_recovery,
+                resume_nonce,
+                is_query,
+                accepts_older_document,
+            } = request;
             let mut state = StopState { is_stopped, ..StopState::default() };
             if is_query {
                 let (nonce, age_us) = self.node.read_resume_nonce().await;
@@ -269,7 +276,7 @@ impl Engine for ExecutorEngine {
             } else if !is_stopped {
                 self.node.resume(resume_nonce).await?;
             } else if forces_recovery {
-                self.node.force_recovery(command_id).await?;
+                self.node.force_recovery(command_id, accepts_older_document).await?;
             } else {
                 state.is_final = self.node.stop(command_id).await?;
                 if let Some(id) = command_id {

@@ -15,7 +15,7 @@ use quorate_wire::{
 pub enum OperatorCommand {
     Stop(Option<StopId>),
     Resume,
-    Override,
+    Override { accepts_older_document: bool },
 }
 
 /// A longer queue of a shard takes only input that cannot be repeated, which its source bounds.

@@ -301,7 +301,9 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                 match command {
                     OperatorCommand::Stop(id) => self.tracker.handle_stop_command(now_us, id),
                     OperatorCommand::Resume => self.tracker.handle_resume_command(),
-                    OperatorCommand::Override => self.tracker.handle_override_command(now_us),
+                    OperatorCommand::Override { accepts_older_document } => {
+                        self.tracker.handle_override_command(now_us, accepts_older_document)
+                    }
                 }
                 self.reply_to_task(reply, ());
             }

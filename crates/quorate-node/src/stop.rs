@@ -82,10 +82,12 @@ impl<D: Driver> Node<D> {
     }
 
     /// Stops this executor, and for some seconds lets it become a synced member without a source that has every refusal.
-    pub async fn force_recovery(&self, id: Option<StopId>) -> io::Result<()> {
+    /// With `accepts_older_document`, it also stops waiting for a document that a marker names.
+    pub async fn force_recovery(&self, id: Option<StopId>, accepts_older_document: bool) -> io::Result<()> {
         self.apply_stop(id).await?;
         self.record_spending_override();
-        self.query_router(|reply| RouterInput::Command(OperatorCommand::Override, reply)).await;
+        self.query_router(|reply| RouterInput::Command(OperatorCommand::Override { accepts_older_document }, reply))
+            .await;
         Ok(())
     }
 

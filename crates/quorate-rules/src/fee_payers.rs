@@ -108,9 +108,14 @@ impl FeePayerTable {
     pub fn adopt_confirmations(&mut self, report: &FeePayerReport, unheard: ExecutorSet) {
         for (&(address, _), &unconfirmed) in report.watched.iter().zip(&report.unconfirmed).filter(|(entry, _)| entry.1)
         {
-            let entries = self.entries.iter_mut().filter(|entry| entry.address == address);
-            entries.for_each(|entry| entry.watched_by |= unheard - unconfirmed);
+            self.add_confirmations(address, unheard - unconfirmed);
         }
+    }
+
+    /// Records that `watchers` watch `address`, until they report otherwise.
+    pub fn add_confirmations(&mut self, address: FeePayerAddress, watchers: ExecutorSet) {
+        let entries = self.entries.iter_mut().filter(|entry| entry.address == address);
+        entries.for_each(|entry| entry.watched_by |= watchers);
     }
 
     /// Stops watching the addresses whose transactions have all expired in the blocks through `followed_slot`.

@@ -139,8 +139,13 @@ impl World {
 
     /// Forces the recovery of those of `targets` that are running, as one call of `quorate recover --force` does.
     pub fn force_recovery(&mut self, targets: ExecutorSet) {
+        self.send_override(targets, false);
+    }
+
+    /// Acts as [`Self::force_recovery`]. `accepts_older_document` stands for `--without-cluster-dir`.
+    pub fn send_override(&mut self, targets: ExecutorSet, accepts_older_document: bool) {
         for target in targets.iter() {
-            self.environment.schedule_event(0, Event::Machine(target, Input::ForceRecovery));
+            self.environment.schedule_event(0, Event::Machine(target, Input::ForceRecovery { accepts_older_document }));
         }
     }
 

@@ -1,8 +1,8 @@
 //! What a start needs beyond its sources' copies.
 //!
 //! The [`SourceRules`](quorate_rules::SourceRules) assume that a minority of the disks is stale. A quorum of backups or of
-//! empty directories breaks that assumption without a sign on any disk, so a start also consults the ledger: without an
-//! active source it reads every block up to the present, and obeys the [`Marker`]s in them.
+//! empty directories breaks that assumption without a sign on any disk, so a start also consults the ledger: without a
+//! quorum of active sources it reads every block up to the present, and obeys the [`Marker`]s in them.
 
 use quorate_rules::{DocumentId, FeePayerAddress, Incarnation, Marker, Sources};
 use quorate_types::{BlockTime, ExecutorSet, Slot};
@@ -28,6 +28,8 @@ pub(super) struct ColdStart {
     empty_peers: ExecutorSet,
     /// The newest applied document that the blocks name.
     applied_document: Option<DocumentId>,
+    /// The newest override also waives `applied_document`, because the cluster directory is lost.
+    pub accepts_older_document: bool,
     /// The fee payers that were watched when the scan began.
     pub scanned_fee_payers: Vec<FeePayerAddress>,
     /// A fee payer that the blocks name, and whose landings the scanner has passed over.
@@ -50,6 +52,9 @@ impl MembershipTracker {
     pub fn handle_landed_marker(&mut self, marker: Marker) {
         if !self.is_starting() {
             return;
+        }
+        if let Marker::NewFeePayer(address) = marker {
+            self.confirm_fee_payer(address);
         }
         let (own_index, cold_start) = (self.cluster.get_own_index(), &mut self.cold_start);
         match marker {
@@ -125,10 +130,14 @@ impl MembershipTracker {
         // Each source has ended its executor's earlier process, whose last transaction may be in the open slot.
         let open_slot = self.local.newest_slot.unwrap_or(0).max(self.find_held_slot(self.cluster.peers, 2)) + 1;
         let end_slot = *self.cold_start.end_slot.get_or_insert(open_slot);
-        if !sources.active.is_empty() {
+        // Fewer active sources may have been paused or cut off while the other executors voted and applied documents.
+        if sources.active.len() >= self.cluster.get_quorum_size() {
             return None;
         }
-        let has_served = self.cold_start.has_heard_active_peer
+        // Every member has each refusal, and has confirmed each fee payer, so one active source suffices for those.
+        let has_active_source = !sources.active.is_empty();
+        let has_served = has_active_source
+            || self.cold_start.has_heard_active_peer
             || self.iter_replies(0).any(|(_, reply)| reply.verified != BlockTime::default());
         if self.cold_start.is_disk_unused && self.cold_start.has_unknown_landing && !has_served {
             // The cluster is not new, and has lost the disks of that landing.
@@ -138,12 +147,17 @@ impl MembershipTracker {
         let ColdStart { has_unknown_landing, is_disk_superseded, unknown_fee_payer, .. } = self.cold_start;
         let end_slot = end_slot + if has_unknown_landing { self.cluster.settings.lifetime_slots } else { 0 };
         let (followed_slot, is_forced) = (self.local.followed_slot, self.is_forced(now_us));
-        if let Some(address) = unknown_fee_payer {
+        let is_document_waived = is_forced && self.cold_start.accepts_older_document;
+        // A start with two peers has already read every block in which a vote of an earlier process can have landed.
+        let is_past_expiry = self.start.get_expiry_slot().is_some_and(|slot| followed_slot >= slot);
+        if let Some(address) = unknown_fee_payer.filter(|_| !has_active_source) {
             Some(RecoveryWait::FeePayer { address })
-        } else if let Some(id) = self.find_missing_document().filter(|_| !is_forced) {
+        } else if let Some(id) = self.find_missing_document().filter(|_| !is_document_waived) {
             Some(RecoveryWait::AppliedDocument { id })
-        } else if is_disk_superseded && !is_forced {
+        } else if is_disk_superseded && !is_forced && !has_active_source {
             Some(RecoveryWait::SupersededDisk)
+        } else if has_active_source && is_past_expiry {
+            None
         } else {
             (followed_slot < end_slot).then_some(RecoveryWait::Landings { followed_slot, end_slot })
         }

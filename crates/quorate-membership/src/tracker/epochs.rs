@@ -149,7 +149,8 @@ impl MembershipTracker {
     }
 
     /// Reports that an operator accepts the loss of refusals, so that a start or a join needs no synced member.
-    pub fn handle_override_command(&mut self, now_us: u64) {
+    pub fn handle_override_command(&mut self, now_us: u64, accepts_older_document: bool) {
+        self.cold_start.accepts_older_document = accepts_older_document;
         self.transfers.forced_until_us = now_us + OVERRIDE_DURATION_US;
     }
 

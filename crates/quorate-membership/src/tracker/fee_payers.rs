@@ -69,6 +69,13 @@ impl MembershipTracker {
         self.cluster.peers.filter(|peer| self.peers[peer].fee_payer_report_us.is_none())
     }
 
+    /// Handles the marker of `address`, which is sent only once every executor has confirmed the key. A backup lacks the
+    /// confirmations, and a lost peer cannot repeat its own.
+    pub(super) fn confirm_fee_payer(&mut self, address: FeePayerAddress) {
+        self.persistent_state.fee_payers.add_confirmations(address, self.find_unheard_peers());
+        self.publish_fee_payers();
+    }
+
     /// The start is complete, so a quorum has been heard. After a forced one, no peer may have the others' confirmations.
     pub(super) fn forget_unheard_peers(&mut self, is_forced: bool) {
         if is_forced {

@@ -21,7 +21,7 @@ pub enum RecoveryWait {
     Record { missing: ExecutorSet },
     /// Without a quorum of active peers, a quorum must verify the blocks through `end_slot`.
     Blocks { followed_slot: Slot, end_slot: Slot },
-    /// Without an active peer, this executor must read the blocks through `end_slot`.
+    /// Without a quorum of active peers, this executor must read the blocks through `end_slot`.
     Landings { followed_slot: Slot, end_slot: Slot },
     /// The data directories of the quorum `empty`, which includes this executor, are empty.
     EmptyDisks { empty: ExecutorSet },
@@ -73,7 +73,7 @@ impl RecoveryWait {
                 end_slot.saturating_sub(followed_slot)
             ),
             Self::Landings { followed_slot, end_slot } => format!(
-                "no peer is active, so this executor reads the blocks through slot {end_slot}; {} remain",
+                "too few peers are active, so this executor reads the blocks through slot {end_slot}; {} remain",
                 end_slot.saturating_sub(followed_slot)
             ),
             Self::EmptyDisks { empty } => format!(

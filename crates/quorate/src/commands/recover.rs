@@ -31,7 +31,7 @@ pub struct Arguments {
     /// The directory that `quorate init` created. Its document replaces the older ones of restored backups.
     #[arg(long, value_name = "DIR", env = "QUORATE_CLUSTER_DIR", default_value = ".")]
     cluster_dir: PathBuf,
-    /// Recovers although the cluster directory is lost. The tokens and limits that a backup has can then return.
+    /// Recovers although the cluster directory is lost or outdated. The tokens and limits that a backup has can then return.
     #[arg(long)]
     without_cluster_dir: bool,
     /// The group to recover, if the cluster has several. The others keep serving.
@@ -101,6 +101,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "only {reachable_count} executors answer; start a quorum, on empty data directories if need be"
     );
     command.request.forces_recovery = true;
+    command.request.accepts_older_document = without_cluster_dir;
     let has_recovered = async |executor: &ExecutorClient, _| {
         let has_all = |status: ExecutorStatus| is_synced_member(&status) && status.synced_members == status.members;
         executor.get_status().await.is_ok_and(has_all)

@@ -66,8 +66,10 @@ impl Process {
         });
     }
 
-    pub(super) fn force_recovery(&self, id: StopId) {
-        self.spawn(async move |node| node.force_recovery(Some(id)).await.expect("the simulated stop cannot fail"));
+    pub(super) fn force_recovery(&self, id: StopId, accepts_older_document: bool) {
+        self.spawn(async move |node| {
+            node.force_recovery(Some(id), accepts_older_document).await.expect("the simulated stop cannot fail")
+        });
     }
 
     /// Loads the fee payers that the conditions configure, as a reload of the configuration does.

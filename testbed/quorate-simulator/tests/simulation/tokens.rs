@@ -80,7 +80,7 @@ fn landing_whose_certificate_is_lost_gets_the_certified_token_or_none() {
 
 /// Restarts every executor, so that none needs the blocks for its start.
 fn restart_beside_active_peer(world: &mut World) {
-    for targets in [&[A, B, C][..], &[D, E]] {
+    for targets in [&[A, B][..], &[C], &[D, E]] {
         let outage = kill_executors(world, targets);
         world.undo_fault(outage);
         assert!(world.wait_until(TIMEOUT_US, World::is_ready));

@@ -181,15 +181,17 @@ class ClearAlarmsRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class SetStoppedRequest(_message.Message):
-    __slots__ = ("is_stopped", "command_id", "forces_recovery", "resume_nonce", "is_query")
+    __slots__ = ("is_stopped", "command_id", "forces_recovery", "resume_nonce", "is_query", "accepts_older_document")
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     COMMAND_ID_FIELD_NUMBER: _ClassVar[int]
     FORCES_RECOVERY_FIELD_NUMBER: _ClassVar[int]
     RESUME_NONCE_FIELD_NUMBER: _ClassVar[int]
     IS_QUERY_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_OLDER_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
     is_stopped: bool
     command_id: int
     forces_recovery: bool
     resume_nonce: int
     is_query: bool
-    def __init__(self, is_stopped: bool = ..., command_id: _Optional[int] = ..., forces_recovery: bool = ..., resume_nonce: _Optional[int] = ..., is_query: bool = ...) -> None: ...
+    accepts_older_document: bool
+    def __init__(self, is_stopped: bool = ..., command_id: _Optional[int] = ..., forces_recovery: bool = ..., resume_nonce: _Optional[int] = ..., is_query: bool = ..., accepts_older_document: bool = ...) -> None: ...

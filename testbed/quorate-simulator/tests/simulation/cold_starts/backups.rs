@@ -78,6 +78,62 @@ fn five_backups_read_the_blocks_before_they_vote() {
     resend_intents(&mut world, &ALL, 1);
 }
 
+/// Restores A, B and C from `backup` beside D and E, which keep their processes.
+fn restore_quorum_beside_active_peers(world: &mut World, backup: usize) {
+    let outage = kill_executors(world, &[A, B, C]);
+    [A, B, C].into_iter().for_each(|index| world.restore_backup(index, backup));
+    world.undo_fault(outage);
+}
+
+#[test]
+fn backups_read_the_blocks_beside_active_peers_that_missed_a_landing() {
+    let (mut world, backup) = start_world_with_backup(create_settings());
+    world.apply_fault(FaultKind::BlockLag { delay_us: 2 * SECOND }.with_targets(ALL));
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
+    world.run_for(500 * MS);
+    land_intent(&mut world, A, 0);
+    // The same pin would give the same bytes.
+    world.run_for(500 * MS);
+    restore_quorum_beside_active_peers(&mut world, backup);
+    world.undo_fault(partition);
+    resend_intents(&mut world, &ALL, 1);
+}
+
+/// D and E miss a document, and read its marker while they are active. The restore follows after `delay_us`.
+fn restore_quorum_beside_peers_without_document(delay_us: u64, restarted: &[ExecutorIndex]) -> World {
+    let (mut world, backup) = start_world_with_backup(create_settings());
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
+    let id = world.apply_document(to_set(&[A, B, C]), false);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_document_applied(id)));
+    world.run_for(delay_us);
+    restore_quorum_beside_active_peers(&mut world, backup);
+    world.undo_fault(partition);
+    for _ in 0..2 {
+        world.run_for(TIMEOUT_US);
+        for index in [A, B, C] {
+            assert_eq!(get_wait(&world, index), Some(RecoveryWait::AppliedDocument { id }), "delay_us={delay_us}");
+        }
+        restarted.iter().for_each(|&index| restart_executor(&mut world, index, FaultKind::Kill));
+    }
+    world.offer_last_document(to_set(&[A]));
+    world
+}
+
+#[test]
+fn backups_wait_for_a_document_that_their_active_peers_lack_too() {
+    for (delay_us, restarted) in [(0, &[A][..]), (5 * SECOND, &[A]), (5 * SECOND, &[D, E])] {
+        let mut world = restore_quorum_beside_peers_without_document(delay_us, restarted);
+        ALL.into_iter().for_each(|index| await_activation(&mut world, index));
+    }
+}
+
+/// The backups still wait, so no quorum serves. See `journal/bug-backups-skip-marker-beside-paused-peers.md`.
+#[test]
+#[should_panic(expected = "is undone by")]
+fn known_issue_peers_that_passed_a_marker_rejoin_without_its_document_beside_three_backups() {
+    resend_intents(&mut restore_quorum_beside_peers_without_document(5 * SECOND, &[A]), &ALL, 1);
+}
+
 /// The ledger delays the transaction of the tests' intent until after the restore.
 fn restore_with_transaction_in_flight(mut world: World, backup: usize) {
     let delay = world.apply_fault(FaultKind::LedgerDelay { delay_us: 2 * SECOND }.with_targets(ALL));
@@ -186,6 +242,19 @@ fn backup_from_before_a_new_fee_payer_signs_with_it_after_a_cold_or_forced_start
     }
 }
 
+/// No disk has the confirmations of D and E, which stay down.
+#[test]
+fn quorum_of_backups_from_before_a_new_fee_payer_signs_with_it() {
+    let (mut world, backup) = start_world_with_backup(create_settings());
+    world.apply_fault(FaultKind::SecondFeePayer.with_targets(ALL));
+    world.run_for(3 * SECOND);
+    restore_backups(&mut world, backup, &[A, B, C], &[]);
+    [A, B, C].into_iter().for_each(|index| await_activation(&mut world, index));
+    world.run_for(2 * SECOND);
+    let call = world.fire_trigger(&Trigger { action: ActionKind::SecondFeePayer, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+}
+
 #[test]
 fn backups_wait_for_a_document_that_was_applied_since() {
     for restored in [&ALL[..], &[A, B, C]] {
@@ -200,6 +269,23 @@ fn backups_wait_for_a_document_that_was_applied_since() {
         }
         world.offer_last_document(to_set(&[A]));
         resend_intents(&mut world, restored, 1);
+    }
+}
+
+#[test]
+fn override_waits_for_an_applied_document_unless_it_accepts_an_older_one() {
+    for (restored, wiped) in [(&[A, B, C][..], &[][..]), (&[A], &[B, C]), (&[], &[A, B, C])] {
+        let (mut world, backup) = start_world_with_backup(create_settings());
+        let (id, started) = (world.apply_document(to_set(&ALL), false), to_set(&[A, B, C]));
+        assert!(world.wait_until(TIMEOUT_US, |world| world.is_document_applied(id)));
+        restore_backups(&mut world, backup, restored, wiped);
+        assert!(!force_recovery(&mut world, started), "wiped={wiped:?}");
+        assert_eq!(get_wait(&world, A), Some(RecoveryWait::AppliedDocument { id }), "wiped={wiped:?}");
+        let has_recovered = (0..20).any(|_| {
+            world.send_override(started, true);
+            world.wait_until(SECOND, |world| world.find_active_executors() == started)
+        });
+        assert!(has_recovered, "wiped={wiped:?}, wait={:?}", get_wait(&world, A));
     }
 }
 
