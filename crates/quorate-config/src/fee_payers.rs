@@ -50,7 +50,7 @@ fn parse_lines<T>(path: &Path, format: &str, parse_line: impl Fn(&str) -> Option
 }
 
 impl ExecutorConfig {
-    fn read_retirement_slots(&self) -> Result<Vec<(PublicKey, Slot)>, ConfigError> {
+    pub(crate) fn read_retirement_slots(&self) -> Result<Vec<(PublicKey, Slot)>, ConfigError> {
         let parse_line = |line: &str| {
             let (address, slot) = line.split_once(' ')?;
             Some((address.parse().ok()?, slot.parse().ok()?))

@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use common::{CLUSTER_FILE, assert_error, create_cluster};
 use quorate_config::{ClusterDirectory, ClusterDocument, ClusterVersion, KeyAlgorithm, Keypair, LedgerConfig, Machine};
@@ -127,5 +128,49 @@ fn moved_executor_keeps_no_second_solana_node_of_the_old_machine() {
             .unwrap();
         let LedgerConfig::Solana(solana) = &cluster.get_configs()[0].ledger else { panic!("expected Solana") };
         assert_eq!(solana.own_fallback_rpc_url.as_deref(), expected);
+    }
+}
+
+/// The backup is from before a rotation, or from just before its last step. The first executor's files are not fetched.
+#[test]
+fn executor_whose_files_were_not_fetched_restores_no_retired_key() {
+    for has_new_default in [false, true] {
+        let (initialized, directory) = create_cluster(CLUSTER_FILE);
+        let (first, open_directory) = (&initialized.configs[0], || ClusterDirectory::open(directory.path()).unwrap());
+        let [new_key, record_payer, later_key] = [(); 3].map(|()| Keypair::generate(KeyAlgorithm::Ed25519));
+        let old_address = first.fee_payers[0].address;
+        let backup_directories = [first.base_directory.clone(), directory.path().join("authority")];
+        let list_paths =
+            || backup_directories.iter().flat_map(|path| path.read_dir().unwrap()).map(|entry| entry.unwrap().path());
+        let read_files = || Vec::from_iter(list_paths().map(|path| (fs::read(&path).unwrap(), path)));
+        let early_files = read_files();
+        open_directory().add_fee_payer(&new_key).unwrap();
+        open_directory().set_default_fee_payer(new_key.get_public_key(), 10).unwrap();
+        let backup_files = if has_new_default { read_files() } else { early_files };
+        open_directory().retire_fee_payer(old_address, 1000).unwrap();
+        open_directory().rotate_record_payer(&record_payer).unwrap();
+        Vec::from_iter(list_paths()).iter().for_each(|path| fs::remove_file(path).unwrap());
+        for (bytes, path) in backup_files {
+            fs::write(&path, bytes).unwrap();
+            fs::set_permissions(path, fs::Permissions::from_mode(0o600)).unwrap();
+        }
+
+        let expected = open_directory().get_configs()[1].clone();
+        assert_error(open_directory().add_fee_payer(&later_key), "executors/us-east-1 lacks a change of the fee payer");
+        // The outdated directory is never the source.
+        assert!(open_directory().share_keys(&[&first.name]).unwrap().is_empty());
+        let names = Vec::from_iter(initialized.configs[1..].iter().map(|config| config.name.as_str()));
+        assert_eq!(open_directory().share_keys(&names).unwrap(), [first.name.as_str()]);
+        for config in open_directory().get_configs() {
+            assert_eq!(config.list_keys(), expected.list_keys());
+            assert_eq!(config.load_retired_fee_payers().unwrap(), [(old_address, 1008)]);
+            config.load_record_payer().unwrap();
+            config.fee_payers[0].load_keypair(&config.base_directory).unwrap();
+        }
+        for (role, address) in [("fee-payer", old_address), ("record-payer", first.record_payer.address)] {
+            assert!(initialized.layout.get_retired_key_path(role, address).exists(), "role={role}");
+        }
+        open_directory().add_fee_payer(&later_key).unwrap();
+        assert_eq!(open_directory().get_fee_payers()[0], expected.fee_payers[0]);
     }
 }

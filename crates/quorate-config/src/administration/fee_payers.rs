@@ -61,6 +61,7 @@ impl ClusterDirectory {
             let requirement = format_args!("transactions of {address} can land until slot {last_slot}");
             check_value(current_slot > last_slot, "current slot", current_slot, requirement)?;
         }
+        self.check_first_config(&self.configs[0])?;
         // `current_slot` may be a final one, which trails the ledger.
         let slot = current_slot.saturating_add(self.configs[0].settings.lifetime_slots);
         self.configs.iter().try_for_each(|config| config.save_retirement_slot(address, slot))?;

@@ -99,6 +99,7 @@ impl ClusterDirectory {
             let own_entries = entries.iter().map(keep_key_file).collect();
             K::set_list(config, own_entries);
         })?;
+        self.check_first_config(&configs[0])?;
         let mut obsolete_paths = Vec::new();
         for config in &self.configs {
             for entry in entries.iter().filter(|entry| find_entry::<K>(config, entry.get_address()).is_none()) {

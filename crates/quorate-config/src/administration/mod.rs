@@ -10,6 +10,7 @@ mod key_lists;
 mod machines;
 mod moved_endpoints;
 mod pending_changes;
+mod shared_keys;
 mod signers;
 mod takeover;
 mod tokens;

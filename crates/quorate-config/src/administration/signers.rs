@@ -24,6 +24,7 @@ impl ClusterDirectory {
 
     /// Removes a key from all executors. Returns the path at which the key is kept, because it may own accounts.
     pub fn retire_authority(&mut self, address: PublicKey) -> Result<PathBuf, ConfigError> {
+        self.check_first_config(&self.configs[0])?;
         if !self.has_key::<KeyEntry>(address)? {
             self.find_authority(address)?;
         }

@@ -7,7 +7,7 @@ use quorate_config::{ClusterDirectory, ClusterDocument, Member, PendingChanges, 
 
 use super::cluster_arguments::ClusterArguments;
 use super::cluster_snapshot::ClusterSnapshot;
-use super::distribution::{Distribution, Timeout};
+use super::distribution::{Distribution, INCOMPLETE_EXIT_CODE, Timeout};
 use super::move_checks::check_moves;
 use super::output::print_line;
 
@@ -37,7 +37,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let (mut distribution, deadline) = (Distribution::new(&cluster)?, arguments.timeout.compute_deadline());
     distribution.add_members(&cluster, &list_fetched_machines(&cluster, &pending))?;
-    let snapshot = ClusterSnapshot::collect_from_quorums(&cluster, &mut distribution, deadline).await?;
+    let snapshot =
+        ClusterSnapshot::collect_from_quorums(&cluster, &mut distribution, &pending, arguments.supersede, deadline)
+            .await?;
     let foreign_documents = snapshot.list_foreign_documents(cluster.get_document());
     let mut new_machines = Vec::new();
     for foreign in &foreign_documents {
@@ -69,7 +71,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_line(format_args!("Copy executors/{name} to its machine and restart it."))?;
     }
     distribution.add_members(&cluster, cluster.get_document().iter_members())?;
-    distribution.distribute_document(cluster.get_document(), &arguments.timeout).await
+    let exit_code = distribution.distribute_document(cluster.get_document(), &arguments.timeout).await?;
+    if arguments.supersede
+        && let Err(error) = snapshot.share_keys(&mut cluster)
+    {
+        print_line(format_args!("NOT COMPLETE: an absent executor's directory has outdated keys: {error:#}"))?;
+        return Ok(INCOMPLETE_EXIT_CODE.into());
+    }
+    Ok(exit_code)
 }
 
 fn check_increases(keys: &[String], is_allowed: bool) -> anyhow::Result<()> {
@@ -118,7 +127,8 @@ fn check_new_machine(
     ensure!(
         snapshot.find_reply(member).is_none() || has_files && pending.content.iter_members().any(|own| own == member),
         "nothing was applied, because another copy of the cluster directory has replaced {name}. Fetch the new machine's \
-         files into executors/{name}, and enter its addresses {peer_address} and {api_url} in cluster.toml"
+         files into executors/{name}, and enter its addresses {peer_address} and {api_url} in cluster.toml. If \
+         those files are lost, stop that executor, repeat the command, and run `quorate replace {name}`"
     );
     Ok(())
 }

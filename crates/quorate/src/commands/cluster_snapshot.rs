@@ -1,14 +1,20 @@
 //! What the running executors hold. A command compares the cluster directory with that before it signs or offers a document.
 
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures::StreamExt;
 use futures::future::join_all;
-use quorate_config::{ClusterDirectory, DocumentReceipt, Group, Member, SignedDocument};
+use futures::stream::FuturesUnordered;
+use quorate_config::{ClusterDirectory, DocumentReceipt, Group, Member, PendingChanges, SignedDocument};
 
 use super::distribution::{Distribution, POLLING_INTERVAL};
 use super::document_target::DocumentTarget;
+use super::output::print_line;
+
+/// How long a change of limits or tokens waits for further replies after those of one group's quorum.
+const GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct ExecutorReply {
     pub target: Rc<DocumentTarget>,
@@ -29,7 +35,7 @@ impl ClusterSnapshot {
         distribution: &mut Distribution,
         is_asked: impl Fn(&DocumentTarget) -> bool,
     ) -> anyhow::Result<Self> {
-        let (key, mut replies, mut visited_count) = (cluster.load_authority_key()?, Vec::new(), 0);
+        let (mut snapshot, mut visited_count) = (Self { replies: Vec::new() }, 0);
         while visited_count < distribution.get_targets().len() {
             let mut targets = distribution.get_targets()[visited_count..].to_vec();
             visited_count += targets.len();
@@ -37,36 +43,88 @@ impl ClusterSnapshot {
             let receipts = join_all(targets.iter().map(|target| target.query_document())).await;
             for (target, receipt) in targets.into_iter().zip(receipts) {
                 let Ok(receipt) = receipt else { continue };
-                let document = SignedDocument::parse(receipt.other_document.as_deref().unwrap_or_default(), &key)
-                    .with_context(|| {
-                        format!("nothing was signed, because the document of {} is unreadable", target.name)
-                    })?;
-                if !cluster.get_document().get_lineage().covers(document.get_id()) {
-                    distribution.add_members(cluster, document.iter_members())?;
-                }
-                replies.push(ExecutorReply { target, document, receipt });
+                snapshot.add_reply(cluster, distribution, target, receipt)?;
             }
         }
-        Ok(Self { replies })
+        Ok(snapshot)
     }
 
-    /// Repeats [`Self::collect`] until a quorum of each group replies or `deadline` has passed. One executor of any quorum
-    /// holds each document that is in force.
+    /// Asks each target until it replies. Returns once every first call has ended, and a quorum of each group has replied or
+    /// `deadline` has passed. One executor of any quorum holds each document that is in force.
+    ///
+    /// A change that only needs a new document, such as a revocation, waits for no dead group or slow host: the function
+    /// returns [`GRACE_PERIOD`] after the replies of one group's quorum, unless `is_takeover`.
     pub async fn collect_from_quorums(
         cluster: &ClusterDirectory,
         distribution: &mut Distribution,
+        pending: &PendingChanges,
+        is_takeover: bool,
         deadline: Instant,
     ) -> anyhow::Result<Self> {
+        let query_target = async |target: Rc<DocumentTarget>, is_retry: bool| {
+            if is_retry {
+                tokio::time::sleep(POLLING_INTERVAL).await;
+            }
+            (target.query_document().await, target, is_retry)
+        };
+        let (mut snapshot, mut calls) = (Self { replies: Vec::new() }, FuturesUnordered::new());
+        let (mut started_count, mut ended_count, mut grace_deadline) = (0, 0, None);
         loop {
-            let snapshot = Self::collect(cluster, distribution, |_| true).await?;
-            let has_replied = |member: &&Member| snapshot.replies.iter().any(|reply| reply.target.name == member.name);
-            let has_quorum =
-                |group: &Group| group.executors.iter().filter(has_replied).count() >= group.topology.get_quorum_size();
-            if cluster.get_document().groups.iter().all(has_quorum) || Instant::now() >= deadline {
+            let targets = distribution.get_targets();
+            calls.extend(targets[started_count..].iter().map(|target| query_target(Rc::clone(target), false)));
+            started_count = targets.len();
+            let groups = &cluster.get_document().groups;
+            let quorum_count = groups.iter().filter(|group| snapshot.has_quorum(group)).count();
+            if ended_count == started_count && (quorum_count == groups.len() || Instant::now() >= deadline) {
                 return Ok(snapshot);
             }
-            tokio::time::sleep(POLLING_INTERVAL).await;
+            let has_change = !pending.changes.is_empty()
+                || snapshot.replies.iter().any(|reply| reply.document.get_id() != cluster.get_document().get_id());
+            if quorum_count > 0 && has_change && !is_takeover && pending.moved_executors.is_empty() {
+                grace_deadline.get_or_insert_with(|| tokio::time::Instant::now() + GRACE_PERIOD);
+            }
+            let call = match grace_deadline {
+                Some(grace_deadline) => tokio::time::timeout_at(grace_deadline, calls.next()).await.unwrap_or(None),
+                None => calls.next().await,
+            };
+            let Some((result, target, is_retry)) = call else { return Ok(snapshot) };
+            ended_count += usize::from(!is_retry);
+            match result {
+                Ok(receipt) => snapshot.add_reply(cluster, distribution, target, receipt)?,
+                Err(_) => calls.push(query_target(target, true)),
+            }
         }
+    }
+
+    fn add_reply(
+        &mut self,
+        cluster: &ClusterDirectory,
+        distribution: &mut Distribution,
+        target: Rc<DocumentTarget>,
+        receipt: DocumentReceipt,
+    ) -> anyhow::Result<()> {
+        let text = receipt.other_document.as_deref().unwrap_or_default();
+        let document = SignedDocument::parse(text, &cluster.load_authority_key()?)
+            .with_context(|| format!("nothing was signed, because the document of {} is unreadable", target.name))?;
+        if !cluster.get_document().get_lineage().covers(document.get_id()) {
+            distribution.add_members(cluster, document.iter_members())?;
+        }
+        self.replies.push(ExecutorReply { target, document, receipt });
+        Ok(())
+    }
+
+    fn has_quorum(&self, group: &Group) -> bool {
+        let has_replied = |member: &&Member| self.replies.iter().any(|reply| reply.target.name == member.name);
+        group.executors.iter().filter(has_replied).count() >= group.topology.get_quorum_size()
+    }
+
+    /// Gives the directories of the executors that have not replied the keys of the others, which [`Self::check_keys`] has checked.
+    pub fn share_keys(&self, cluster: &mut ClusterDirectory) -> anyhow::Result<()> {
+        let names = Vec::from_iter(self.replies.iter().map(|reply| reply.target.name.as_str()));
+        for name in cluster.share_keys(&names)? {
+            print_line(format_args!("executors/{name} had outdated keys, and now has those of the other executors."))?;
+        }
+        Ok(())
     }
 
     /// Returns the reply of the machine of `member` at its URL.
@@ -103,5 +161,62 @@ impl ClusterSnapshot {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use quorate_config::{ClusterPlan, initialize_cluster};
+
+    use super::*;
+
+    /// Answers every query with `document`.
+    fn start_server(listener: TcpListener, document: &SignedDocument) {
+        let receipt = DocumentReceipt { other_document: Some(document.to_text()), ..DocumentReceipt::default() };
+        let body = serde_json::json!(receipt).to_string();
+        std::thread::spawn(move || {
+            for mut reader in listener.incoming().flatten().map(BufReader::new) {
+                (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).for_each(drop);
+                _ = write!(reader.get_mut(), "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+            }
+        });
+    }
+
+    /// Two executors of g0 reply, the lookup of the third one's host never ends, and those of g1 are silent.
+    #[test]
+    fn revocation_waits_for_no_dead_group_and_no_slow_host() {
+        let mut listeners = Vec::from_iter((0..6).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+        let mut text = "ledger = { submission_address = '127.0.0.1:1', feed_address = '127.0.0.1:2' }\n".to_owned();
+        text += "regions.main.ledger_rtt_ms = 1\n";
+        for (index, listener) in listeners.iter().enumerate() {
+            let (port, number, group) = (listener.local_addr().unwrap().port(), index + 1, index / 3);
+            text += &format!("[[regions.main.machines]]\naddress = '127.0.0.1'\napi_port = {port}\n");
+            text += &format!("peer_port = {number}\ncatch_up_port = {number}\ngroup = 'g{group}'\n");
+            text += if index == 2 { "api_host = 'localhost'\n" } else { "" };
+        }
+        let directory = tempfile::tempdir().unwrap();
+        initialize_cluster(&ClusterPlan::parse(&text).unwrap(), directory.path()).unwrap();
+        let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+        listeners.drain(..2).for_each(|listener| start_server(listener, cluster.get_document()));
+        cluster.revoke_token("bot").unwrap();
+
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap();
+        // A lookup needs the blocking thread, which waits until `_sender` is dropped.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || receiver.recv());
+        let (mut distribution, pending) =
+            (Distribution::new(&cluster).unwrap(), cluster.read_pending_changes().unwrap());
+        let mut collect_replies = |is_takeover, timeout_s| {
+            let deadline = Instant::now() + Duration::from_secs(3600);
+            let call =
+                ClusterSnapshot::collect_from_quorums(&cluster, &mut distribution, &pending, is_takeover, deadline);
+            runtime.block_on(async { tokio::time::timeout(Duration::from_secs(timeout_s), call).await })
+        };
+        assert_eq!(collect_replies(false, 30).unwrap().unwrap().replies.len(), 2);
+        assert!(collect_replies(true, 2).is_err(), "a takeover waits for every group");
     }
 }

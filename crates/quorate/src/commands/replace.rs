@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::ensure;
+use futures::future::join_all;
 use quorate_config::{ClusterDirectory, Host, Machine};
 
 use super::cluster_arguments::ClusterArguments;
@@ -69,7 +70,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_line(format_args!("Resuming the replacement of {name}, whose new keys stay."))?;
     } else {
         cluster.check_replacement(name, &machine)?;
-        check_other_members(&cluster, &mut distribution, name, arguments.offline, timeout.compute_deadline()).await?;
+        let deadline = timeout.compute_deadline();
+        let snapshot = check_other_members(&cluster, &mut distribution, name, arguments.offline, deadline).await?;
+        snapshot.share_keys(&mut cluster)?;
         cluster.replace_machine(name, &machine)?;
         print_line(format_args!("{name} has new keys and the address {address}."))?;
     }
@@ -109,15 +112,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// Fails if the other executors hold a document or a key that the directory lacks. The old machine may be compromised, so it
-/// has no say. Its disk is given up, so a quorum of the group's other disks must be intact, unless `is_offline`. Waits for
-/// that until `deadline`.
+/// has no say. Its disk is given up, so a quorum of the group's other members must be intact and serve, unless
+/// `is_offline`. Waits for that until `deadline`.
 async fn check_other_members(
     cluster: &ClusterDirectory,
     distribution: &mut Distribution,
     name: &str,
     is_offline: bool,
     deadline: Instant,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ClusterSnapshot> {
     let topology = &cluster.get_configs()[cluster.find_executor(name)?].topology;
     let (names, quorum_size) = (topology.get_executor_names(), topology.get_quorum_size());
     loop {
@@ -127,21 +130,44 @@ async fn check_other_members(
             "nothing was signed, because an executor holds a document of another copy of the cluster directory; run `quorate apply`"
         );
         snapshot.check_keys(cluster)?;
-        let is_intact = |other: &str| {
-            snapshot.replies.iter().any(|reply| reply.target.name == other && reply.receipt.is_intact_member)
-        };
-        let lacking_names = names.iter().map(String::as_str).filter(|other| *other != name && !is_intact(other));
+        let serving_names = list_serving_members(cluster, &snapshot, names).await;
+        let lacking_names =
+            names.iter().map(String::as_str).filter(|other| *other != name && !serving_names.contains(other));
         let mut lacking_names = Vec::from_iter(lacking_names);
         if is_offline || names.len() - 1 - lacking_names.len() >= quorum_size {
-            return Ok(());
+            return Ok(snapshot);
         }
         lacking_names.sort_unstable();
         ensure!(
             Instant::now() < deadline,
             "nothing was signed, because a replacement needs {quorum_size} other members with the whole history, and these \
-             are unreachable or lack it: {}. See `quorate status`. If the old machine is lost anyway, pass --offline",
+             lack it, or are unreachable, not ready or not yet restarted after a move: {}. See `quorate status`. If the \
+             old machine is lost anyway, pass --offline",
             lacking_names.join(", ")
         );
         tokio::time::sleep(POLLING_INTERVAL).await;
     }
+}
+
+/// Returns those of `names` that have the whole history, run at their present addresses and are ready. An executor that is cut
+/// off from its peers still reports `is_intact_member`. If none is ready, as with a drained fee payer, readiness is not
+/// required, because the replacement ends no service.
+async fn list_serving_members<'a>(
+    cluster: &'a ClusterDirectory,
+    snapshot: &ClusterSnapshot,
+    names: &[String],
+) -> Vec<&'a str> {
+    let configs = cluster.get_configs().iter().filter(|config| names.contains(&config.name));
+    let calls = configs.filter_map(|config| {
+        let reply = snapshot.find_reply(config.get_own_member())?;
+        let is_intact =
+            reply.receipt.is_intact_member && reply.receipt.listen.is_none_or(|listen| listen == config.listen);
+        Some(async move { (config.name.as_str(), is_intact, reply.target.is_ready().await) })
+    });
+    let states = join_all(calls).await;
+    let is_any_ready = states.iter().any(|&(_, _, is_ready)| is_ready);
+    states
+        .into_iter()
+        .filter_map(|(name, is_intact, is_ready)| (is_intact && (is_ready || !is_any_ready)).then_some(name))
+        .collect()
 }

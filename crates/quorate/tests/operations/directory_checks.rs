@@ -117,6 +117,28 @@ async fn takeover_keeps_the_machines_that_the_lost_directory_has_installed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn takeover_and_replacement_give_a_dead_executor_the_keys_of_the_others() {
+    let mut deployment = Deployment::start().await;
+    back_up_directory(&deployment);
+    deployment.run_quorate("authority add");
+    deployment.restart_executors(0..5).await;
+    let expected = deployment.run_quorate("authority list");
+    deployment.kill_executor(0);
+    for command in ["apply --supersede", "replace us-1 --address 127.0.0.1"] {
+        fs::remove_dir_all(deployment.get_path("cluster")).unwrap();
+        copy_directory(&deployment.get_path("backup"), &deployment.get_path("cluster"));
+        for name in &EXECUTOR_NAMES[1..] {
+            copy_directory(
+                &deployment.get_path("etc").join(name),
+                &deployment.get_path("cluster/executors").join(name),
+            );
+        }
+        deployment.run_quorate(&format!("{command} --timeout-s=60"));
+        assert_eq!(deployment.run_quorate("authority list"), expected, "command={command}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn apply_moves_only_a_minority_until_those_have_restarted() {
     let mut deployment = Deployment::start().await;
     let (path, files) = (deployment.get_path("cluster/cluster.toml"), list_files(&deployment));
@@ -134,6 +156,7 @@ async fn apply_moves_only_a_minority_until_those_have_restarted() {
     deployment.run_quorate("apply --timeout-s=60");
     change_ports(&mut deployment, &ports[2..3]);
     assert_rejected(&deployment, "apply --timeout-s=1", "after a move: us-1, us-2");
+    assert_rejected(&deployment, "replace ap-1 --address 127.0.0.1 --timeout-s=1", "us-1, us-2. See");
     assert!(matches!(submit_intent(&deployment, "first").await, IntentStatus::Submitted { .. }));
 
     deployment.restart_executors(0..2).await;
