@@ -17,6 +17,9 @@
 The reply now also says for how long no stop has begun, and the client resumes only if its own command is younger than that. Both are durations on monotonic clocks. A slow reply errs toward the stop, so the client asks up to three times.
 The test is `resume_whose_query_is_delayed_ends_no_later_stop`.
 
+A third tester (a model) found that a stop which had not called an executor did not count as new there (`earlier_resume_lifts_adopted_stop`). It now counts once a majority reports its id:
+`stop_of_a_majority_counts_as_new_at_an_executor_that_it_has_not_called`. A client that is suspended between its command's start and the query may still underestimate its own age.
+
 **Cost.** One more round trip. A bare resume gets 400 from cluster version 9 on, so until `upgrade finalize` the old clients work and the bug remains for them. A resume fails at some executors while a stop command is still calling.
 
 **Tests.** `stop_commands::delayed_resume_does_not_lift_a_later_stop` in the simulator, where every resume of every seed now arrives four more times; the mutation `resume-ignores-nonce`; and `resume_ends_only_the_stops_that_preceded_its_nonce` on processes.

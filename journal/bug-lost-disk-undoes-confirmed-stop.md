@@ -24,3 +24,7 @@ With two lost disks, a restart of the first before a holder returns still loses 
 
 **Tests.** `lost_disk_adopts_the_stop_when_another_holder_returns`, `second_lost_disk_adopts_the_stop_after_the_first`, `separate_stops_of_two_executors_do_not_spread_after_a_restart` and
 `clone_does_not_acknowledge_a_stop_for_the_process_that_holds_the_lease`, with the mutations `missed-stop-not-adopted` and `superseded-lease-ignored`.
+
+**Open: `old_backup_stops_running_quorum`.** A third tester (a model) showed two further ways in which a backup from during a resumed stop halts running executors, which 0.5.0 did only in a cold start. The 16 stored revocations can have dropped its id,
+while only three executors run. Or a restart has lost a replaced id, and another executor starts on an empty disk. Nothing lands wrongly, and `quorate resume` ends it, so the fix stays: the old bug let intents land after a confirmed stop.
+A complete fix needs ordered stops with a stored watermark of the last resume, which is a format of version 9. The expected failure is `known_issue_backup_of_a_forgotten_stop_stops_a_bare_quorum`.

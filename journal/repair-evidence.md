@@ -30,4 +30,4 @@ Both need a report from a peer that has damage itself. It travels in the upper 2
 `known_issue_outcome_that_every_disk_has_lost_is_forgotten_if_a_later_one_has_its_hash`. The disks then look exactly as after a repair that has appended the right replica, so only a longer key on disk can tell the two apart.
 
 Seed 7201003 showed this, with three executors and a hash of no bits. One executor had the last intact copy and was cut off. The damaged record's disk was wiped, so the simulator no longer saw any damage, and wiped the last copy too, against its own
-rule. It now refuses that one wipe: of the only intact copy, while a peer has inherited the hash. An operator has the same trap, because `/readyz?intact=true` ignores an inherited hash.
+rule. It now refuses that one wipe: of the only intact copy, while a peer has inherited the hash. A second reader (a model) confirmed that this is the documented fault model, and found that the guide's wait after a restore did not name `damaged_outcomes`. It does now.

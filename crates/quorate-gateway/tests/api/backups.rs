@@ -175,7 +175,12 @@ async fn datagrams_need_the_submit_scope_and_a_token_that_is_not_revoked() {
     socket.send(&seal_backups(&stream, 3, vec![create_backup(&fixture, 4)])).unwrap();
     wait_until(async || {
         let (_, metrics) = fixture.send_request(reqwest::Method::GET, "/metrics", None, Vec::new()).await;
-        !metrics.as_str().unwrap().contains("quorate_api_discarded_datagrams_total 0")
+        let count = metrics
+            .as_str()
+            .unwrap()
+            .lines()
+            .find_map(|line| line.strip_prefix("quorate_api_discarded_datagrams_total "));
+        count.expect("the metric exists") != "0"
     })
     .await;
     assert_eq!((fixture.engine.promote_backups(), fixture.engine.list_requests().len()), (0, 0));

@@ -35,7 +35,7 @@ pub(super) struct Stops {
     final_stops: Vec<(StopId, u64)>,
     /// How many stop calls and stop ids this process has learned of.
     change_count: u64,
-    /// When the first call of the newest stop command arrived, or else when the process started.
+    /// When the newest stop command first called this executor or was seen at a majority, or else when the process started.
     newest_command_us: Option<u64>,
     /// The ids that later ones have replaced since the last resume, oldest first. A backup can bring them back.
     replaced_ids: Vec<StopId>,
@@ -86,7 +86,11 @@ impl MembershipTracker {
 
     fn record_stop_id(&mut self, executor: ExecutorIndex, id: StopId) {
         let previous_id = self.persistent_state.stops.get_stop(executor);
+        let is_new_here = previous_id != Some(id) && self.get_own_stop() != Some(id);
         self.persistent_state.stops.set_stop(executor, id);
+        // A command can become final without a call to this executor. The next step dates it.
+        let holders = self.cluster.members.filter(|index| self.persistent_state.stops.get_stop(index) == Some(id));
+        self.stops.newest_command_us.take_if(|_| is_new_here && holders.len() == self.cluster.get_quorum_size());
         let Stops { change_count, replaced_ids, .. } = &mut self.stops;
         *change_count += u64::from(previous_id != Some(id));
         if let Some(previous_id) =

@@ -81,7 +81,7 @@ fn override_admits_nothing_in_a_period_whose_charges_it_has_lost() {
 }
 
 #[test]
-fn three_empty_disks_admit_nothing_in_a_period_whose_charges_they_have_lost() {
+fn three_lost_disks_admit_nothing_in_a_period_whose_charges_they_have_lost() {
     assert_eq!(lose_disks_with_the_landings(false, |_| FaultKind::Wipe), 0);
 }
 

@@ -205,3 +205,37 @@ fn rolled_back_disk_adopts_the_stop_when_another_holder_returns() {
     assert!(world.wait_until(TIMEOUT_US, |world| world.find_stopped_executors() == to_set(&[A, B])));
     finish_run(&mut world);
 }
+
+#[test]
+fn stop_of_a_majority_counts_as_new_at_an_executor_that_it_has_not_called() {
+    let mut world = start_world(create_settings());
+    stop_executors(&mut world, &ALL);
+    world.run_for(SECOND);
+    let get_newest_stop_us = |world: &World| world.find_tracker(E).unwrap().get_newest_stop_us().unwrap();
+    let first_us = get_newest_stop_us(&world);
+    stop_executors(&mut world, &[A, B, C]);
+    world.run_for(SECOND);
+    assert!(get_newest_stop_us(&world) >= first_us + SECOND);
+}
+
+/// A, B and C cannot tell this from a majority's stop that one of them has lost in a rollback.
+#[test]
+#[should_panic(expected = "has stopped running executors")]
+fn known_issue_backup_of_a_forgotten_stop_stops_a_bare_quorum() {
+    let mut world = start_world(create_settings());
+    let mut backup = None;
+    for _ in 0..18 {
+        stop_executors(&mut world, &ALL);
+        backup.get_or_insert_with(|| world.take_snapshot());
+        world.set_stopped(to_set(&ALL), false);
+        world.run_for(SECOND);
+    }
+    kill_executors(&mut world, &[D]);
+    let outage = world.apply_fault(to_rollback(backup.unwrap()).with_targets([E]));
+    let restart = kill_executors(&mut world, &[A, B, C]);
+    world.undo_fault(restart);
+    [A, B, C].into_iter().for_each(|index| await_activation(&mut world, index));
+    world.undo_fault(outage);
+    await_activation(&mut world, E);
+    assert!((world.find_stopped_executors() - to_set(&[E])).is_empty(), "a resumed stop has stopped running executors");
+}
