@@ -22,6 +22,8 @@ pub(super) struct ColdStart {
     has_heard_active_peer: bool,
     /// The cluster has served with another disk of this executor.
     is_disk_superseded: bool,
+    /// The newest incarnation of this executor that a [`Marker::ActiveDisks`] names.
+    marked_incarnation: Incarnation,
     /// This disk takes the place of another, so the start ends with a [`Marker::ActiveDisks`].
     replaces_disk: bool,
     /// The peers that have had empty disks at the same time as this executor, if they were a quorum with it.
@@ -67,8 +69,11 @@ impl MembershipTracker {
                 self.publish_fee_payers();
             }
             Marker::ActiveDisks(incarnations) => {
-                let is_other_disk = self.is_other_disk(incarnations.0[own_index]);
-                self.cold_start.is_disk_superseded |= is_other_disk && self.persistent_state.is_complete;
+                // An older marker may name the disk that this one has replaced.
+                cold_start.marked_incarnation = cold_start.marked_incarnation.max(incarnations.0[own_index]);
+                if self.persistent_state.is_complete {
+                    self.cold_start.is_disk_superseded = self.is_other_disk(self.cold_start.marked_incarnation);
+                }
             }
         }
     }

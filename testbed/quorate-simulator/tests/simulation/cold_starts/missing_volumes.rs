@@ -1,7 +1,7 @@
 //! Data volumes that are missing at a start, and return later.
 
 use quorate_membership::RecoveryWait;
-use quorate_simulator::{FaultKind, SECOND, World};
+use quorate_simulator::{FaultKind, MS, SECOND, World};
 use quorate_types::ExecutorSet;
 
 use super::{check_service, start_world_with_landing};
@@ -75,4 +75,31 @@ fn known_issue_volumes_that_were_missing_in_turn_forget_a_refusal_if_no_marker_h
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::UnfundedRecordPayer.with_targets(ALL));
     check_refusal_is_kept(refuse_without_three_volumes(world));
+}
+
+/// No disk has followed B's marker, which names the previous disks of C, D and E.
+#[test]
+fn disks_that_were_replaced_in_quick_succession_start_as_a_quorum() {
+    let (mut world, outcome) = start_world_with_landing();
+    let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 5 * SECOND }.with_targets(ALL));
+    for index in [B, C, D, E] {
+        restart_executor(&mut world, index, FaultKind::Wipe);
+        await_activation(&mut world, index);
+        world.run_for(300 * MS);
+    }
+    let outage = kill_executors(&mut world, &[C, D, E]);
+    kill_executors(&mut world, &[A, B]);
+    [lag, outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    [C, D, E].into_iter().for_each(|index| await_activation(&mut world, index));
+    check_service(&mut world, &[C, D, E], outcome);
+}
+
+/// See `journal/bug-returned-volumes-miss-marker.md`.
+#[test]
+#[should_panic(expected = "the refused id has landed")]
+fn known_issue_empty_disks_start_from_superseded_volumes_and_end_their_wait() {
+    let mut world = refuse_without_three_volumes(start_world(create_settings()));
+    [D, E].into_iter().for_each(|index| world.wipe_disk(index));
+    world.undo_all_faults();
+    check_refusal_is_kept(world);
 }
