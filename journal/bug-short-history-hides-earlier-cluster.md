@@ -4,8 +4,8 @@
 
 **Cause.** The check asked only the first node that answered, and took an empty index for proof.
 
-**Fix.** It asks every own node and fallback. Any node's intent counts, a fallback's only with a valid signature. The key passes only if some node lists 1,000 transactions, has the first block, or shows a balance of zero before the oldest one. A key that was emptied and funded again after the pruning still passes.
+**Fix.** It asks every own node and fallback. Any node's intent counts, a fallback's only with a valid signature. The key passes only if some own node ([why](bug-fallback-hides-earlier-cluster.md)) lists 1,000 transactions, has the first block, or shows a balance of zero before the oldest one. A key that was emptied and funded again after the pruning still passes.
 
 **Test.** `cold_starts/fee_payer_history.rs` in `quorate-ledger`.
 
-**Cost.** A key whose funding every node has pruned needs `--forget-ids` or a node with that history. A node that hangs delays the first start by 3 s.
+**Cost.** A key whose funding every own node has pruned needs `--forget-ids` or an own node with that history. A node that hangs delays the first start by 3 s.

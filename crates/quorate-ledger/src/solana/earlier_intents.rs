@@ -1,7 +1,8 @@
 //! Finds out whether another cluster has used a fee payer. This cluster would land that one's ids again.
 //!
 //! A node prunes its history without a sign in its address index. So any node's evidence counts, and the lack of it only
-//! from a node that has the key's whole history.
+//! from an own node that has the key's whole history. A quorum may share a fallback, so a fallback never shows that a key
+//! is unused, and an own node overrules its heights.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use futures::StreamExt;
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use quorate_transaction::{Address, parse_transaction};
 use quorate_types::Slot;
@@ -48,22 +50,42 @@ enum History {
     Unused,
     /// The node lacks a part of the key's history, and has no intent in the rest.
     Truncated,
+    /// A shared node has an intent, and every own node has failed to answer whether it precedes the end height.
+    Unverified(LedgerError),
+}
+
+#[derive(Deserialize)]
+struct SignatureStatus {
+    slot: Slot,
+}
+
+#[derive(Deserialize)]
+struct SignatureStatuses {
+    value: [Option<SignatureStatus>; 1],
 }
 
 impl SolanaConnection {
-    /// Fails with [`LedgerError::Unusable`] if `fee_payer` has paid for an intent in a block below `end_height`, or if no node
-    /// has enough of its history to rule that out.
+    /// Fails with [`LedgerError::Unusable`] if `fee_payer` has paid for an intent in a block below `end_height`, or if no own
+    /// node has enough of its history to rule that out.
     pub fn check_fee_payer(&self, fee_payer: &Address, end_height: Slot) -> Result<(), LedgerError> {
         self.runtime.block_on(self.ask_all_nodes(fee_payer, end_height))
     }
 
     pub(super) async fn ask_all_nodes(&self, fee_payer: &Address, end_height: Slot) -> Result<(), LedgerError> {
         self.pool.check_cluster()?;
-        let own_nodes = self.pool.list_nodes().into_iter().map(|node_index| (&*self.pool, node_index, false));
-        let nodes = own_nodes.chain(self.fallbacks.iter().map(|pool| (&**pool, 0, true)));
-        let mut reads = FuturesUnordered::from_iter(nodes.map(|(pool, node_index, is_shared)| async move {
-            (is_shared, HistoryReader { pool, node_index, is_shared, fee_payer }.read_history(end_height).await)
-        }));
+        let create_reader = |pool, node_index, is_shared| HistoryReader { pool, node_index, is_shared, fee_payer };
+        let own_readers =
+            &Vec::from_iter(self.pool.list_nodes().into_iter().map(|index| create_reader(&*self.pool, index, false)));
+        if own_readers.is_empty() {
+            return Err(create_error("no own node serves the cluster's ledger"));
+        }
+        let shared_readers = Vec::from_iter(self.fallbacks.iter().map(|pool| create_reader(&**pool, 0, true)));
+        let readers = own_readers.iter().chain(&shared_readers);
+        let mut reads = FuturesUnordered::from_iter(
+            readers.map(|reader| async move { (reader.is_shared, reader.read_history(end_height, own_readers).await) }),
+        );
+        let create_read_error =
+            |error| create_error(format!("cannot read the history of the fee payer {fee_payer}: {error}"));
         let (mut is_unused, mut deadline, mut last_error) = (false, None, None);
         loop {
             let next = match deadline {
@@ -79,21 +101,22 @@ impl SolanaConnection {
                          accept this with --forget-ids (ledger.forget_ids = true)"
                     )));
                 }
-                Some((is_shared, Ok(History::Unused))) => {
+                Some((_, Ok(History::Unverified(error)))) => return Err(create_read_error(error)),
+                Some((false, Ok(History::Unused))) => {
                     is_unused = true;
-                    deadline = deadline.or((!is_shared).then(|| Instant::now() + REMAINING_NODES_TIMEOUT));
+                    deadline = deadline.or(Some(Instant::now() + REMAINING_NODES_TIMEOUT));
                 }
-                Some((_, Ok(History::Truncated))) => {}
-                Some((_, Err(error))) => last_error = Some(error),
+                Some((true, _) | (false, Ok(History::Truncated))) => {}
+                Some((false, Err(error))) => last_error = Some(error),
             }
         }
         match last_error {
             _ if is_unused => Ok(()),
-            Some(error) => Err(create_error(format!("cannot read the history of the fee payer {fee_payer}: {error}"))),
+            Some(error) => Err(create_read_error(error)),
             None => Err(LedgerError::Unusable(format!(
-                "no node has the history of the fee payer {fee_payer} back to its funding, so an earlier cluster may have \
-                 used it. Take a new key, add a node with that history to ledger.fallback_rpc_urls, or accept this with \
-                 --forget-ids (ledger.forget_ids = true)"
+                "no own node has the history of the fee payer {fee_payer} back to its funding, so an earlier cluster may \
+                 have used it. Take a new key, set ledger.own_fallback_rpc_url to a node with that history, or accept \
+                 this with --forget-ids (ledger.forget_ids = true)"
             ))),
         }
     }
@@ -108,7 +131,7 @@ struct HistoryReader<'a> {
 }
 
 impl HistoryReader<'_> {
-    async fn read_history(&self, end_height: Slot) -> Result<History, LedgerError> {
+    async fn read_history(&self, end_height: Slot, own_readers: &[Self]) -> Result<History, LedgerError> {
         // A key that is funded after this call has that transaction in the list.
         let call = create_accounts_call(std::slice::from_ref(self.fee_payer), "confirmed", 0);
         let is_funded = self.call_method(call, |reply| parse_accounts(reply, 1)).await?.value[0].lamports > 0;
@@ -126,7 +149,18 @@ impl HistoryReader<'_> {
         for IndexEntry { signature, slot } in &entries[first_index..] {
             match self.is_intent(signature).await? {
                 Some(true) => match self.read_height(*slot).await? {
-                    Some(height) if height < end_height => return Ok(History::Used(signature.clone())),
+                    Some(height) if height < end_height => {
+                        if self.is_shared {
+                            let ask_node =
+                                |own| Box::pin(Self::is_later_transaction(own, signature, *slot, end_height));
+                            match select_ok(own_readers.iter().map(ask_node)).await {
+                                Ok((true, _)) => continue,
+                                Ok((false, _)) => {}
+                                Err(error) => return Ok(History::Unverified(error)),
+                            }
+                        }
+                        return Ok(History::Used(signature.clone()));
+                    }
                     height => has_gap |= height.is_none(),
                 },
                 is_intent => has_gap |= is_intent.is_none(),
@@ -141,6 +175,24 @@ impl HistoryReader<'_> {
                     None => !is_funded,
                 });
         Ok(if is_whole { History::Unused } else { History::Truncated })
+    }
+
+    /// Returns whether this node shows that the transaction is at or above `end_height`. `reported_slot` is a shared node's
+    /// claim, which is used only if this node lacks the transaction.
+    async fn is_later_transaction(
+        &self,
+        signature: &str,
+        reported_slot: Slot,
+        end_height: Slot,
+    ) -> Result<bool, LedgerError> {
+        let call = create_accounts_call(std::slice::from_ref(self.fee_payer), "confirmed", 0);
+        let tip_slot = self.call_method(call, |reply| parse_accounts(reply, 1)).await?.context.slot;
+        let call = ("getSignatureStatuses", json!([[signature], {"searchTransactionHistory": true}]));
+        let SignatureStatuses { value: [status] } = self.call_method(call, |reply| reply.parse_result()).await?;
+        let slot = status.map_or(reported_slot, |status| status.slot);
+        // A block after this node's tip is at least one higher than the tip.
+        let height = self.read_height(slot.min(tip_slot)).await?;
+        Ok(height.is_some_and(|height| height + Slot::from(slot > tip_slot) >= end_height))
     }
 
     async fn list_newest_entries(&self) -> Result<Vec<IndexEntry>, LedgerError> {
