@@ -4,6 +4,7 @@
 //! or a record that no own node has shown, either it or the two other witnesses are wrong, and the block is not skipped.
 
 use std::io;
+use std::task::Poll;
 
 use quorate_recovery::{CatchUpStream, MembershipLink, skip_blocks};
 use quorate_rules::Epoch;
@@ -23,7 +24,8 @@ pub struct FallbackBlock {
 }
 
 /// A fallback's blocks in order, up to the first that it does not supply. Blocks that name no key of the cluster may be absent.
-pub type FallbackBlocks = Box<dyn Iterator<Item = FallbackBlock>>;
+/// Each read has a timeout, after which it yields [`Poll::Pending`] and omits no block.
+pub type FallbackBlocks = Box<dyn Iterator<Item = Poll<FallbackBlock>>>;
 
 /// How far one fallback's blocks agree with what this executor has. It lasts from one attempt at a gap to the next.
 #[derive(Default)]
@@ -69,7 +71,11 @@ impl<D: Driver> Node<D> {
                 check.blocks = Some(blocks);
                 return false;
             }
-            let Some(block) = blocks.next() else { return false };
+            let Some(result) = blocks.next() else { return false };
+            let Poll::Ready(block) = result else {
+                check.blocks = Some(blocks);
+                return false;
+            };
             if block.slot > last_slot {
                 check.checked_slot = last_slot;
             } else if self.has_landings(&block).await && self.has_records(&block).await {

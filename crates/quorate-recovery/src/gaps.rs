@@ -19,6 +19,26 @@ fn find_common_block(followers: &[(ExecutorIndex, BlockTime)], peers: ExecutorSe
     blocks.into_iter().nth_back(count - 1)
 }
 
+/// Returns a block from `next_slot` on that one fallback and `quorum_size - 1` of its independent peers have covered.
+async fn find_block_with_fallback(
+    followers: &[(ExecutorIndex, BlockTime)],
+    independent_peers: &[ExecutorSet],
+    quorum_size: usize,
+    next_slot: Slot,
+    mut check_fallback: impl AsyncFnMut(usize, Slot) -> bool,
+) -> Option<BlockTime> {
+    for (fallback_index, &peers) in independent_peers.iter().enumerate() {
+        // The block is a peer's, because its time dates refusals and the checkpoint.
+        if let Some(block) = find_common_block(followers, peers, quorum_size - 1)
+            && block.slot >= next_slot
+            && check_fallback(fallback_index, block.slot).await
+        {
+            return Some(block);
+        }
+    }
+    None
+}
+
 /// Copies the peers' landings, in place of the blocks from `next_slot` on. Returns the last slot that they cover, after
 /// which the scanner goes on, or `None` if too few nodes have `next_slot`.
 ///
@@ -29,7 +49,7 @@ pub async fn skip_blocks<S: CatchUpStream>(
     host: &impl Host,
     next_slot: Slot,
     independent_peers: &[ExecutorSet],
-    mut check_fallback: impl AsyncFnMut(usize, Slot) -> bool,
+    check_fallback: impl AsyncFnMut(usize, Slot) -> bool,
     connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
 ) -> Option<Slot> {
     let (cluster, blocks) = (host.get_cluster(), &host.get_recovery_state().blocks);
@@ -48,14 +68,8 @@ pub async fn skip_blocks<S: CatchUpStream>(
     }
     let (quorum_size, is_useful) = (cluster.get_quorum_size(), |block: &BlockTime| block.slot >= next_slot);
     let mut covered = find_common_block(&followers, cluster.peers, quorum_size).max(verified).filter(is_useful);
-    for (fallback_index, &peers) in independent_peers.iter().enumerate() {
-        // The block is a peer's, because its time dates refusals and the checkpoint.
-        if covered.is_none()
-            && let Some(block) = find_common_block(&followers, peers, quorum_size - 1).filter(is_useful)
-            && check_fallback(fallback_index, block.slot).await
-        {
-            covered = Some(block);
-        }
+    if covered.is_none() {
+        covered = find_block_with_fallback(&followers, independent_peers, quorum_size, next_slot, check_fallback).await;
     }
     let block = covered?;
     blocks.lock().restart_scan(block);
@@ -66,7 +80,38 @@ pub async fn skip_blocks<S: CatchUpStream>(
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
     use super::*;
+
+    /// Each follower is a peer and its slot, and each fallback its last slot and the mask of its independent peers.
+    fn find_covered_slot(followers: &[(ExecutorIndex, Slot)], fallbacks: &[(Slot, u8)]) -> Option<Slot> {
+        let followers = Vec::from_iter(followers.iter().map(|&(peer, slot)| (peer, BlockTime { slot, time_ms: slot })));
+        let independent_peers = Vec::from_iter(fallbacks.iter().map(|&(_, peers)| ExecutorSet(peers)));
+        let check_fallback = async |index: usize, slot| slot <= fallbacks[index].0;
+        let future = pin!(find_block_with_fallback(&followers, &independent_peers, 3, 20, check_fallback));
+        let Poll::Ready(block) = future.poll(&mut Context::from_waker(Waker::noop())) else {
+            panic!("check_fallback never waits");
+        };
+        block.map(|block| block.slot)
+    }
+
+    #[test]
+    fn fallback_replaces_one_follower_whose_node_differs_from_the_others() {
+        let followers = [(1, 50), (2, 40), (3, 10)];
+        assert_eq!(find_covered_slot(&followers, &[(60, 0b1110)]), Some(40));
+        assert_eq!(find_covered_slot(&followers, &[(30, 0b1110)]), None);
+        assert_eq!(find_covered_slot(&followers, &[(60, 0b1010)]), None);
+    }
+
+    #[test]
+    fn two_fallbacks_replace_only_one_follower() {
+        let fallbacks = [(60, 0b0010), (30, 0b0110), (60, 0b0110), (60, 0b0110)];
+        assert_eq!(find_covered_slot(&[(1, 50), (2, 40)], &fallbacks), Some(40));
+        assert_eq!(find_covered_slot(&[(1, 50)], &fallbacks), None);
+        assert_eq!(find_covered_slot(&[(1, 50), (2, 40)], &[(60, 0b0010), (60, 0b0100)]), None);
+    }
 
     #[test]
     fn common_block_counts_only_the_given_peers() {

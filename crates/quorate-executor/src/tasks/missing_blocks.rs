@@ -37,8 +37,10 @@ impl Tasks {
         let solana = self.node.get_driver().ledger.get_solana().expect("only Solana has fallbacks");
         Box::new(solana.subscribe_fallback_blocks(fallback_index, first_slot).messages.map_while(move |result| {
             let block = result.inspect_err(|error| tracing::warn!(fallback_index, "a fallback has failed: {error}"));
-            let block = node.get_driver().ledger.select_owned(block.ok()?);
-            Some(FallbackBlock { slot: block.slot, entries: iter_entries(&block).collect(), records: block.records })
+            Some(block.ok()?.map(|block| {
+                let block = node.get_driver().ledger.select_owned(block);
+                FallbackBlock { slot: block.slot, entries: iter_entries(&block).collect(), records: block.records }
+            }))
         }))
     }
 }

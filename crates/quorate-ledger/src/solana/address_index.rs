@@ -77,7 +77,14 @@ impl IndexReader<'_> {
         let reads = futures::stream::iter(named_slots).map(|slot| self.read_block(slot));
         let mut reads = reads.buffered(MAX_CONCURRENT_FETCH_COUNT);
         while let Some((block, changes)) = reads.try_next().await? {
-            let slot = block.position.solana_slot;
+            let Position { solana_slot: slot, height } = block.position;
+            // These blocks have no parent check, so the position in `slots` is the only check of a height.
+            let expected_height = slots.binary_search(&slot).map_or(height, |index| start.height + 1 + index as Slot);
+            if height != expected_height {
+                return Err(create_error(format!(
+                    "the block of slot {slot} has height {height}; expected {expected_height}"
+                )));
+            }
             for BalanceChange { address, pre_lamports, post_lamports } in changes {
                 let lamports = balances.insert(address, post_lamports).unwrap_or_else(|| get_start_lamports(address));
                 if slot > start.solana_slot && lamports != pre_lamports {

@@ -1,16 +1,18 @@
 //! What only Solana offers or needs, beside the traits that every ledger has.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use quorate_transaction::{Address, Hash, WatchRule};
 use quorate_types::{ExecutionError, IntentKey, Slot};
 use tokio::sync::broadcast::error::RecvError;
 
-use super::blocks::BlockSource;
+use super::blocks::{BlockReader, BlockSource};
 use super::pool::MAX_ACCOUNTS_PER_CALL;
 use super::rate_limiter::RateLimiter;
-use super::rpc::create_error;
+use super::rpc::{BULK_TIMEOUT, create_error};
 use super::simulation::simulate_transaction;
 use super::{SolanaConnection, TableCache, TipReading};
 use crate::{Block, BlockEntry, LedgerError, Subscription};
@@ -245,10 +247,23 @@ impl SolanaConnection {
 
     /// Like [`crate::ChainFeed::subscribe_blocks`], from the shared fallback of `fallback_index`. These blocks prove neither
     /// a landing nor a record. Together with two other nodes' blocks they prove that one is absent.
-    pub fn subscribe_fallback_blocks(&self, fallback_index: usize, from_slot: Slot) -> Subscription<Block> {
+    ///
+    /// A read that exceeds the timeout of one `getBlock` yields [`Poll::Pending`], and the next read resumes it.
+    pub fn subscribe_fallback_blocks(&self, fallback_index: usize, from_slot: Slot) -> Subscription<Poll<Block>> {
         let pool = Arc::clone(&self.fallbacks[fallback_index]);
-        let source = BlockSource { pool, is_shared: true, stream: None, ..self.blocks.clone() };
-        self.follow_source(source, from_slot.max(self.settings.first_block_height).max(1))
+        let source =
+            BlockSource { pool, is_shared: true, stream: None, supplied_at: Arc::default(), ..self.blocks.clone() };
+        let _context = self.block_runtime.enter();
+        let reader = BlockReader::start(Arc::new(source), from_slot.max(self.settings.first_block_height).max(1));
+        // `read_block` loses a block if it is cancelled, so the stream keeps its future across timeouts.
+        let read_block = |mut reader: BlockReader| async move { Some((reader.read_block().await, reader)) };
+        let mut blocks = futures::stream::unfold(reader, read_block).boxed();
+        self.create_subscription(move |runtime| {
+            match runtime.block_on(async { tokio::time::timeout(BULK_TIMEOUT, blocks.next()).await }) {
+                Ok(result) => result.expect("the stream is infinite").map(Poll::Ready),
+                Err(_) => Ok(Poll::Pending),
+            }
+        })
     }
 
     /// Yields the blocks of [`crate::ChainFeed::subscribe_blocks`] once they are confirmed, which proves nothing.

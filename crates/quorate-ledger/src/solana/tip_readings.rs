@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use quorate_types::Slot;
 use tokio::sync::watch;
@@ -15,6 +16,8 @@ use super::rpc::{ClusterCheck, Reply};
 use super::tip::{create_latest_block_call, parse_latest_block};
 
 const FIRST_NODE_INDEX: usize = 0;
+/// Limits the calls in flight to a slow first node. While it is reached, only the newest reading is queued.
+const MAX_CONCURRENT_CHECK_COUNT: usize = 32;
 
 /// What one successful poll has shown.
 #[derive(Clone, Copy, Debug)]
@@ -59,19 +62,26 @@ impl TipReadings {
         *newest = newest.filter(|known| known.sent_at > reading.sent_at).or(Some(reading));
     }
 
-    /// Raises the readings of other nodes to the first node's block. It is a task of its own, so that a first node that
-    /// hangs delays no poll.
-    async fn check_continuously(self: Arc<Self>, mut unchecked: watch::Receiver<Option<TipReading>>) {
+    /// Checks the readings of other nodes. It is a task of its own, so that a first node that hangs delays no poll. The
+    /// checks are concurrent, so that a reading waits for one round trip to that node, and not also for the previous check.
+    async fn check_continuously(self: Arc<Self>, unchecked: watch::Receiver<Option<TipReading>>) {
+        let readings = futures::stream::unfold(unchecked, |mut unchecked| async move {
+            unchecked.changed().await.ok()?;
+            let reading = (*unchecked.borrow_and_update())?;
+            Some((reading, unchecked))
+        });
+        readings.for_each_concurrent(MAX_CONCURRENT_CHECK_COUNT, |reading| self.check_reading(reading)).await;
+    }
+
+    /// Raises `reading` to the first node's block and publishes it, unless the call fails.
+    async fn check_reading(&self, mut reading: TipReading) {
         let (calls, options) = ([create_latest_block_call("confirmed")], (Priority::Live, ClusterCheck::Blockhash));
-        while unchecked.changed().await.is_ok() {
-            let Some(mut reading) = *unchecked.borrow_and_update() else { continue };
-            let parse_replies = |[reply]: [Reply; 1], _| parse_latest_block(&reply);
-            if let Ok((position, _)) = self.pool.call_node(FIRST_NODE_INDEX, &calls, options, parse_replies).await {
-                if position.height > reading.height {
-                    (reading.height, reading.solana_slot) = (position.height, position.solana_slot);
-                }
-                self.publish_reading(reading);
+        let parse_replies = |[reply]: [Reply; 1], _| parse_latest_block(&reply);
+        if let Ok((position, _)) = self.pool.call_node(FIRST_NODE_INDEX, &calls, options, parse_replies).await {
+            if position.height > reading.height {
+                (reading.height, reading.solana_slot) = (position.height, position.solana_slot);
             }
+            self.publish_reading(reading);
         }
     }
 }

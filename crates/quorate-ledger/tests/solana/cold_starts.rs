@@ -71,6 +71,14 @@ fn recovery_reads_only_the_first_blocks_and_those_that_name_a_key() {
 }
 
 #[test]
+fn named_block_with_a_wrong_height_ends_the_subscription() {
+    let fixture = start_recovery(|chain| chain.misnumbered_height = Some(600));
+    let (heights, _, error) = scan_blocks(&fixture);
+    assert_eq!(heights, [110, 500]);
+    assert!(error.unwrap().to_string().contains("has height 10000600"));
+}
+
+#[test]
 fn block_after_the_named_ones_follows_without_a_gap() {
     let fixture = start_recovery(|_| {});
     let mut heights =

@@ -1,9 +1,10 @@
 //! What a fallback may decide, and what its faults may cost.
 
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
-use quorate_ledger::{ChainFeed, LedgerError};
+use quorate_ledger::{Block, ChainFeed, LedgerError};
 use quorate_transaction::{Address, TableSource};
 use quorate_types::{IntentKey, Slot};
 use serde_json::{Value, json};
@@ -76,12 +77,47 @@ fn shared_fallback_that_is_ahead_takes_no_call_from_an_own_node_that_has_throttl
     wait_until(|| fixture.poll_link().is_ok_and(|link| (link.newest_slot, link.final_slot) == (Some(333), 300)));
 }
 
+/// Returns the block of a fallback's `message`, or `None` if the read has timed out.
+fn get_ready_block(message: Result<Poll<Block>, LedgerError>) -> Option<Block> {
+    match message.unwrap() {
+        Poll::Ready(block) => Some(block),
+        Poll::Pending => None,
+    }
+}
+
+/// Reads the shared fallback on another thread, so that a read without a timeout fails the test.
+fn start_fallback_reader(fixture: &Fixture, from_slot: Slot) -> impl Fn() -> Poll<Slot> + use<> {
+    let (sender, receiver) = std::sync::mpsc::sync_channel(0);
+    let mut messages = fixture.connection.subscribe_fallback_blocks(0, from_slot).messages;
+    std::thread::spawn(move || messages.try_for_each(|message| sender.send(message).ok()));
+    move || receiver.recv_timeout(TIMEOUT).unwrap().unwrap().map(|block| block.slot)
+}
+
+#[test]
+fn search_through_the_gap_of_a_slow_fallback_times_out() {
+    let fixture = Fixture::start_with_two_chains(
+        |_| {},
+        |shared| (shared.delay, shared.missing_heights) = (Duration::from_millis(800), (100..290).collect()),
+    );
+    assert_eq!(start_fallback_reader(&fixture, 280)(), Poll::Pending);
+}
+
+#[test]
+fn read_of_a_fallback_block_that_is_not_final_times_out_and_omits_no_block() {
+    let fixture = Fixture::start_with_two_chains(|_| {}, |shared| shared.finalized_height = 332);
+    let read_slot = start_fallback_reader(&fixture, 301);
+    assert_eq!(read_slot(), Poll::Pending);
+    fixture.chain.lock().finalized_height = 302;
+    let slots = std::iter::repeat_with(read_slot).take(12).filter(Poll::is_ready).take(2);
+    assert_eq!(Vec::from_iter(slots), [301, 302].map(Poll::Ready));
+}
+
 #[test]
 fn block_of_a_shared_fallback_is_not_reported_as_confirmed() {
     let fixture = Fixture::start_with_shared_fallback();
     fixture.fallback_chain.lock().transactions.insert(290, vec![create_entry(WATCHED, IntentKey([5; 16]), [3; 64])]);
     let mut confirmed = fixture.connection.subscribe_confirmed_blocks().messages;
-    let block = fixture.connection.subscribe_fallback_blocks(0, 290).messages.next().unwrap().unwrap();
+    let block = fixture.connection.subscribe_fallback_blocks(0, 290).messages.find_map(get_ready_block).unwrap();
     assert_eq!((block.slot, block.transactions.len()), (290, 1));
     let _blocks = fixture.connection.subscribe_blocks(280).unwrap();
     assert_eq!(confirmed.next().unwrap().unwrap().slot, 280);
@@ -148,6 +184,26 @@ fn tip_reading_has_the_block_of_the_first_node_while_the_second_gets_the_polls()
     fixture.chain.lock().failure_period = Some(1);
     fixture.fallback_chain.lock().confirmed_height = 334;
     wait_until(|| read_tip_height(&fixture) == 334);
+}
+
+#[test]
+fn tip_reading_does_not_wait_for_the_previous_call_to_a_slow_first_node() {
+    const DELAY: Duration = Duration::from_millis(600);
+    let fixture = Fixture::start_with_fallback();
+    assert_eq!(read_tip_height(&fixture), 332);
+    throttle_next_request(&fixture);
+    wait_until(|| count_polls(&fixture.fallback_chain.lock()) > 0);
+    let mut chain = fixture.chain.lock();
+    (chain.delay, chain.confirmed_height) = (DELAY, 333);
+    drop(chain);
+    // With serial calls, the polls of any three readings span at least `DELAY`.
+    let mut poll_times = Vec::new();
+    wait_until(|| {
+        let reading = fixture.connection.get_tip_reading().filter(|reading| reading.height == 333);
+        poll_times.extend(reading.map(|reading| reading.sent_at));
+        poll_times.dedup();
+        poll_times.windows(3).any(|times| times[2] - times[0] < DELAY)
+    });
 }
 
 #[test]
@@ -336,7 +392,9 @@ fn shared_fallback_that_calls_confirmed_blocks_final_supplies_none_early() {
     wait_for_probes(&fixture);
     let (sender, receiver) = std::sync::mpsc::channel();
     let blocks = fixture.connection.subscribe_fallback_blocks(0, 301).messages;
-    std::thread::spawn(move || blocks.take(1).for_each(|block| _ = sender.send(block.unwrap().slot)));
+    std::thread::spawn(move || {
+        blocks.filter_map(get_ready_block).take(1).for_each(|block| _ = sender.send(block.slot))
+    });
     wait_until(|| fixture.fallback_chain.lock().list_fetched_slots().contains(&convert_to_slot(301)));
     wait_for_probes(&fixture);
     assert_eq!((fixture.poll_link().unwrap().final_slot, receiver.try_recv().ok()), (300, None));

@@ -63,6 +63,8 @@ pub struct Chain {
     pub missing_heights: Vec<Slot>,
     /// The node has not stored the times of these blocks.
     pub undated_heights: Vec<Slot>,
+    /// `getBlock` adds 10,000,000 to the height of this block.
+    pub misnumbered_height: Option<Slot>,
     /// The rent is a tenth from this block on.
     pub low_rent_height: Option<Slot>,
     /// Changes every blockhash.
@@ -224,7 +226,7 @@ impl Chain {
                 let height = height.filter(|height| !self.missing_heights.contains(height));
                 let height = height.ok_or(json!({"code": -32007, "message": "skipped or missing"}))?;
                 json!({
-                    "blockHeight": height,
+                    "blockHeight": height + if self.misnumbered_height == Some(height) { 10_000_000 } else { 0 },
                     "blockTime": (!self.undated_heights.contains(&height)).then(|| convert_to_time_s(height)),
                     "parentSlot": convert_to_slot(height - 1),
                     "blockhash": self.get_hash(height).to_string(),

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
+use std::task::Poll;
 
 use quorate_node::{BlockEntry, FallbackBlock, FallbackBlocks};
 use quorate_types::{Execution, ExecutorSet, Signature, Slot};
@@ -47,7 +48,7 @@ impl FallbackNode {
 
     pub fn read_blocks(&self, first_slot: Slot) -> FallbackBlocks {
         let state = Rc::clone(&self.0);
-        Box::new((first_slot..).map_while(move |slot| state.borrow().blocks.get(&slot).cloned()))
+        Box::new((first_slot..).map_while(move |slot| state.borrow().blocks.get(&slot).cloned()).map(Poll::Ready))
     }
 }
 
