@@ -29,6 +29,7 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 - [Wrong answers after the retention, a slewed clock or another ledger](wrong-answers.md)
 - [The edge of the retention](retention-edge.md)
 - [Caps across documents, lost disks and changes of the period](cap-changes.md)
+- [Rebasing a cap on its sum](cap-rebase.md)
 - [Cluster time without the ledger's timestamps](clocks-without-the-ledger.md)
 
 ## Recovery and operation
@@ -38,6 +39,8 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 - [A quick return after a restart](quick-return.md)
 - [The last misses after a restart without margin](restart-without-margin.md)
 - [The cluster document](cluster-document.md)
+- [A start consults the ledger](start-consults-ledger.md)
+- [When may a quarantine end?](repair-evidence.md)
 - [The version gate](version-gate.md)
 - [The migration to format 7](migration.md)
 - [Converting the cluster directory](directory-migration.md)
@@ -45,6 +48,7 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 - [Rotating the default fee payer](fee-payer-rotation.md)
 - [One judgement of health](health-judgement.md)
 - [Voting before the history arrives](voting-before-the-history.md)
+- [What the executors wait for under random faults at the peak](random-faults-at-peak.md)
 - [The backlog after an outage](backlog-after-an-outage.md)
 - [Replacing a machine, and bots that follow](replacements.md)
 - [The first start without a prepared directory](first-start-in-containers.md)
@@ -57,6 +61,7 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 - [What epochs, exact caps and agreed outcomes cost](cost-of-the-new-rules.md)
 - [An executor's CPU time per intent](cpu-per-intent.md)
 - [Dividing one machine's CPUs](cpu-plan.md)
+- [Overflow checks in release builds](overflow-checks.md)
 - [Thread scheduling](scheduling.md)
 - [Huge pages and page faults](memory.md)
 - [The signing library](signing-library.md)
@@ -137,6 +142,89 @@ replace it. The [docs](../README.md#documentation) describe the present. A few m
 
 Each note has the cause of a bug, its fix and its test. Many of the rules that they patched have since been replaced by
 [epochs](epochs.md), [agreed refusals](agreed-refusals.md) and [ranges](caps-as-ranges.md). [Known issues](../docs/known-issues.md) lists what is open today.
+
+### Found in 0.5.0 and after it
+
+- [`quorate apply` took a healthy cluster down](bug-apply-removes-quorum.md)
+- [Three backups pass a document's marker beside peers that were paused](bug-backups-skip-marker-beside-paused-peers.md)
+- [Three backups vote on unread blocks beside active peers that are behind](bug-backups-trust-lagging-active-peer.md)
+- [Open: a cap stays unchecked if a bare quorum starts first after an outage past the retention](bug-cap-stays-unchecked.md)
+- [Changes that a command dropped, blocked or repeated](bug-commands-miss-changes.md)
+- [Concurrent stop commands kept each other from becoming final](bug-concurrent-stops-never-final.md)
+- [A copy from an older directory overwrote peer keys and undid a rotation](bug-copy-overwrites-peer-keys.md)
+- [A copy from an older directory restored the retired default](bug-copy-restores-retired-default.md)
+- [After a crash under load, an intact quorum gave 503 under an unused cap](bug-crash-under-load-blocks-cap.md)
+- [Damage to one disk's newest records stops every checkpoint while an executor is down: open](bug-damaged-tail-blocks-all-exports.md)
+- [A dead group delayed a revocation](bug-dead-group-delays-revocation.md)
+- [A delayed resume lifted a later, final stop](bug-delayed-resume-lifts-final-stop.md)
+- [A dry run's default pin preceded the block of its ingress's node](bug-dry-run-pins-an-old-block.md)
+- [An executor that started on an empty disk accepted revoked tokens](bug-empty-disk-accepts-revoked-token.md)
+- [A period that was ended early returned](bug-ended-period-returns.md)
+- [An export selected an executor that was copying its history](bug-export-selects-copying-executor.md)
+- [`outcomes --ids` called landed ids from its own CSV export unused](bug-exported-ids-have-no-outcome.md)
+- [A shared fallback's wrong heights ended executors at their first start](bug-fallback-height-ends-first-start.md)
+- [A shared fallback let a new cluster land an earlier id again](bug-fallback-hides-earlier-cluster.md)
+- [A shared fallback's block gave an outcome for a transaction that never landed](bug-fallback-invents-landing.md)
+- [A shared fallback's lookup table made all five executors pay another address](bug-fallback-table-redirects-payment.md)
+- [A request that broke a limit got `pending`, and then never an outcome](bug-forbidden-request-gets-pending.md)
+- [`recover --force` from an older cluster directory brings back a revoked token](bug-forced-recovery-ignores-document-marker.md)
+- [Each forwarded call kept its whole message, outside every quota](bug-forwarded-calls-exhaust-memory.md)
+- [An imported fee payer keeps an empty disk from starting](bug-imported-key-blocks-disk-restore.md)
+- [A subscription from "latest" skips the refusals of a ledger outage (open)](bug-latest-skips-outage-refusals.md)
+- [A subscription from `latest` skipped the outcomes of its first seconds](bug-latest-subscription-skips-outcomes.md)
+- [The limits missed two instructions](bug-limits-miss-two-instructions.md)
+- [A change of both `period_s` and the maximum passes or blocks a cap: open](bug-longer-period-drops-earlier-counts.md)
+- [A change of `period_s` admitted a spent cap again, or split a quorum](bug-longer-period-forgets-landings.md)
+- [A backup of the cluster directory could not take over after an upgrade or a replacement](bug-lost-directory-after-finalize-blocks-changes.md)
+- [One lost disk undid a confirmed stop](bug-lost-disk-undoes-confirmed-stop.md)
+- [A landed id got 403 after its token's `max_priority` was lowered](bug-lowered-priority-hides-landing.md)
+- [Each configured cap delayed a bare quorum's start by 8 ms](bug-many-caps-block-bare-quorum.md)
+- [The emergency stop reached no executor after `quorate migrate`](bug-migrate-disables-emergency-stop.md)
+- [An exact export lacked migrated refusals](bug-migrated-refusals-leave-exact-export.md)
+- [A migration's advice destroyed the only disks with the outcomes](bug-migration-error-advises-wiping-quorum.md)
+- [After a start without three volumes, a refused id lands](bug-missing-volumes-forget-refusal.md)
+- [A new or lowered cap ignored earlier spending of its period](bug-new-or-lowered-cap.md)
+- [After one HTTP 429, default pins preceded the own node's block for 10 s](bug-one-429-makes-default-pins-stale.md)
+- [One group's price became the other group's market price](bug-other-groups-price-counts-as-market.md)
+- [After a change of `period_s`, a live quorum refused every capped intent](bug-period-change-splits-quorum.md)
+- [The guide's crash recovery called a landed price ladder refused](bug-price-ladder-settlement.md)
+- [Three backups from before a rotation refuse every intent](bug-quorum-of-backups-keeps-fee-payer-pending.md)
+- [The manifest let a node rotation destroy every copy of the history](bug-readiness-permits-next-eviction.md)
+- [The record payer's key had no rotation](bug-record-payer-has-no-rotation.md)
+- [`recover --force` cannot start a cluster that has lost every disk](bug-recover-force-fails-on-empty-disks.md)
+- [After a restore, the ids of a retired fee payer land again](bug-recovery-lands-ids-of-retired-fee-payer-again.md)
+- [The recovery procedure brings back revoked tokens and old limits](bug-recovery-restores-revoked-token.md)
+- [A refilled disk lacked an outcome that was damaged at its supplier](bug-refilled-disk-skips-damaged-outcome.md)
+- [A repair stored an outcome twice](bug-repair-duplicates-row.md)
+- [A repair took a 40-bit hash for a key](bug-repair-forgets-outcome.md)
+- [A repaired bit moved the edge of the retention](bug-repair-moves-retention-edge.md)
+- [`replace` counted cut-off executors, and ended the quorum](bug-replace-counts-cut-off-members.md)
+- [`quorate replace` trusted the machine that it locks out](bug-replace-leaks-new-apply-token.md)
+- [A replaced machine kept its open catch-up streams](bug-replaced-machine-keeps-catch-up-stream.md)
+- [13 MB of requests without a token took over 2.5 GB](bug-requests-without-token-exhaust-memory.md)
+- [A backup from before a rotation keeps a live quorum from serving](bug-restored-backup-keeps-fee-payer-pending.md)
+- [Three volumes that went missing in turn serve again, and a refused id lands (open)](bug-returned-volumes-miss-marker.md)
+- [A new cluster from an unchanged cluster file lands the earlier ids again](bug-reused-cluster-file-pays-again.md)
+- [A revoked secret kept its streams, its calls and its token's quota](bug-revoked-secret-keeps-quota.md)
+- [A revoked token's accepted intents landed without its limits](bug-revoked-token-escapes-its-cap.md)
+- [`settle` after `submit` still refuses the intent with a default client (open)](bug-sdk-settlement-overtakes-submission.md)
+- [`rpc_headers` did not apply to `send_rpc_urls`](bug-send-urls-lack-headers.md)
+- [A settlement overtook an earlier submission on the same stream](bug-settlement-overtakes-submission.md)
+- [Two ids with one key prefix discarded each other's votes](bug-shared-key-prefix-drops-votes.md)
+- [Pruned nodes let a new cluster land an earlier id again](bug-short-history-hides-earlier-cluster.md)
+- [Silent connections to the catch-up port kept peers out](bug-silent-connections-block-catch-up.md)
+- [A slow name server kept a revocation from coming into force](bug-slow-lookup-blocks-apply.md)
+- [A slow name server hid a final stop](bug-slow-lookup-hides-final-stop.md)
+- [An older copy of the cluster directory deleted the fee payer's key](bug-stale-directory-deletes-fee-payer-key.md)
+- [The emergency stop reached no executor after a change of the API's address or authority](bug-stop-fails-after-api-change.md)
+- [A group that was down missed the stop](bug-stop-misses-absent-group.md)
+- [A stopped executor forwarded new intents to another group, where they landed](bug-stopped-executor-forwards-intents.md)
+- [The TypeScript client ignored the documented filter and abort signal](bug-subscription-ignores-documented-filter.md)
+- [A subscription waited without end at an executor whose disk hung](bug-subscription-waits-at-hung-disk.md)
+- [A takeover kept the outdated keys of a dead machine](bug-takeover-keeps-dead-machines-keys.md)
+- [The manual permits two restored disks also with three executors](bug-three-executors-restore-two-disks.md)
+- [A change of `ledger.watch` was reported as complete one block early](bug-watch-change-reported-early.md)
+- [After disks are replaced in quick succession, a quorum of the present disks never starts](bug-wipes-in-turn-block-cold-start.md)
 
 ### Voting and answers
 

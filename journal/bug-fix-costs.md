@@ -1,9 +1,31 @@
-# What the fixes after 2571404 cost
+# What the fixes cost
+
+## The fixes after 0.5.0
+
+A virtual machine with 32 AMD EPYC vCPUs ran b04cc8c7 and 4737d368 alternately. The host withheld vCPUs in the first two pairs, which makes batches larger, so only the third compares well. No run had a violation.
+
+| `peak.toml` | Missed of 1,202,386 | p99 above the floor in us-east, ms | Executor CPU per intent, us | Withheld vCPUs |
+| --- | --- | --- | --- | --- |
+| b04cc8c7 | 0; 0; 0 | 21.7; 13.8; 4.4 | 54.9; 64.1; 66.3 | 6.5; 3.1; 0.0 |
+| 4737d368 | 0; 0; 0 | 24.7; 17.6; 6.1 | 54.3; 60.9; 67.4 | 7.9; 4.5; 0.0 |
+
+The p99 is higher in all three pairs, by 1.7 ms in the quiet one, in which the signers per intent also fell from 4.80 to 4.08. That is not traced. [Overflow checks](overflow-checks.md) cost about 1.1% of the CPU time. The highest rate was not measured.
+
+| One run each | Commit | Missed |
+| --- | --- | --- |
+| `quorate demo` | 4737d368 | 0 |
+| `one-executor-fails.toml` | 4737d368 | 0 of 2,000,780 |
+| The same with caps | 38bd72e7 | 0 of 2,000,780 |
+| `outages.toml`, with a quorum | b04cc8c7; 4737d368 | 49,126; 7,469 |
+
+The changelog lists the new waits, and each bug's file has its own cost. A restart of all five takes about 0.4 s longer on the simulated ledger, and 7 s in all under Tower. The wait of three or four executors that restart together was not timed.
+
+## The fixes after 2571404
 
 A quiet virtual machine with 32 AMD EPYC vCPUs ran each workload three times. The host took at most 0.05 vCPUs, and no run had a violation.
 Each cell lists its runs in their order.
 
-## The peak, alternating with 2571404
+### The peak, alternating with 2571404
 
 | Commit | Missed of 1,202,440 | p99 above the floor in us-east, ms | In Tokyo | Executor CPU per intent, us | Bytes between regions per intent |
 | --- | --- | --- | --- | --- | --- |
@@ -13,7 +35,7 @@ Each cell lists its runs in their order.
 The fixes cost about 6 bytes per intent. The other differences are within the runs' range. `peak.toml` sets no cap, so the messages that count
 a landing against one are not measured. Each bug's file has its other costs.
 
-## Fault workloads
+### Fault workloads
 
 | Workload | Commit | Intents | Missed without an excuse | Contested |
 | --- | --- | --- | --- | --- |
@@ -25,11 +47,11 @@ a landing against one are not measured. Each bug's file has its other costs.
 
 The contested counts include the periods without a quorum. The 4 to 9 misses were not traced. The 30-minute run was not repeated.
 
-## The simulator
+### The simulator
 
 Seed 2300896 failed the check of the spending caps on 5f7c0b0. [bug-cap-counts-too-much.md](bug-cap-counts-too-much.md) has that kind and its fix.
 
-## The fixes after 7eb1caa
+### The fixes after 7eb1caa
 
 Each figure is one run on the same kind of machine, without a violation. The send lease, the mirrored log frames and the comparison of landings are in both commits.
 
@@ -46,7 +68,7 @@ No workload has a cap or a custom strategy, so the costs of the order near a cap
 
 On a28e038, 10,000 fresh seeds from 48000000 passed. The 10,000 before them had found [one failure](bug-landing-counted-in-old-period.md). All 27 mutations were caught at 84067ac.
 
-## With peer protocol 6
+### With peer protocol 6
 
 One run each at b47fb7c, on a quiet machine with 32 vCPUs. The shared times of outcomes and the last changes to the order near a cap came later. No run had a violation.
 
@@ -59,7 +81,7 @@ One run each at b47fb7c, on a quiet machine with 32 vCPUs. The shared times of o
 
 At 73deae6, all 27 mutations were caught, and [2 of 10,000 fresh seeds](bug-unsynced-fee-payer-refuses-landing.md) failed. The only later change to the core withdrew [a fix](bug-one-way-cut-blocks-restart.md).
 
-## With peer protocol 7
+### With peer protocol 7
 
 `peak.toml` on a quiet machine with 32 vCPUs, alternately on 2571404 and on c780f06. No run had a violation.
 
@@ -88,6 +110,6 @@ The other workloads, on c780f06, had no violation either:
 At cdb504a, 10,000 fresh seeds from 95000000 passed. All 27 mutations were caught, 18 there and 9 at 263a764. The only later change to the protocol crate raised the peer protocol's version.
 At 2fce437, `quorate demo` had no miss and no violation, and `tests/audit/run_upgrade_audit.py` upgraded a loaded cluster of 2571404 with every answer intact.
 
-## Directory format 6
+### Directory format 6
 
 The files `pending-landings`, `own-prices` and `idle-balances` are new, and `parity` groups a sparse segment differently. The first start raises the version of the control files in place, which is no move. 0a8c98f then rejects the directory.

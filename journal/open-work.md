@@ -1,18 +1,50 @@
 # Open work
 
-What 0.5.0 leaves unfinished, worst first. [Known issues](../docs/known-issues.md) has the rows that users see.
+What is unfinished, worst first. [Known issues](../docs/known-issues.md) has the rows that users see. The sections from "The cascade" on describe 0.5.0, and were not measured again.
 
-## Wrong or needless answers
+## Repeated landings, stops and limits
 
 | What | Figure | Next step |
 | --- | --- | --- |
-| **False refusals:** faults beside redundant bots leave [losing claims blocked](bug-losing-claims-block-a-cap.md) for the period. | 23 of 76 trials on processes, 18.5% of the cap at worst. A restart of all executors does it in 40 of 40 simulated runs. | A start replays losing claims from its log; that has an expected failure. The cases with one or two faults (3 of 20) are not traced. |
-| **A cap gives 503 for the whole period** if a bare quorum starts first and nobody knows the exact sum. That is [the price of a safety fix](cap-changes.md#the-price-of-that-rule-in-30000-seeds). | Seeds 2027509936 (on 374a78fa) and 49000342. One landing without a token, or an outage past the retention, hides the sum. | Keep the charge on which all rivals agree, or give the coverage check an upper bound. It has an expected failure. |
-| An outage past the retention blocks the amounts of the slot-bound ids that were in flight. | | |
-| A saturated gateway uses up ids with `window_passed` instead of answering 503. | Up to 19% on separate machines | [Its entry](overload-on-machines.md#what-failed) |
-| A group that is down during `quorate stop` returns without it. | | No simple, safe rule was found. |
+| [`longer_period_drops_earlier_counts`](bug-longer-period-drops-earlier-counts.md) | 4,500 land where the files permit 3,000 and 2,500. | Bound a continued period by the earlier maximum. Not tried. |
+| [`returned_volumes_miss_marker`](bug-returned-volumes-miss-marker.md) | A refused id lands in 3 of 3 runs, with either of two triggers. | A superseded disk must be no synced source. Not tried. |
+| [A new cap ignores its period's earlier spending](bug-new-or-lowered-cap.md) | | Designs only. |
+| Five backups beside a transaction in flight; an outcome that every disk has lost beside a colliding hash | Both are beyond the fault model, and land an id twice. | [The first](start-consults-ledger.md) and [the second](repair-evidence.md) have their arguments. |
+| An acknowledgement names 64 bits of a key; fee payers' 32-bit ids are not compared | By reading | A longer message in version 9 |
+| An own node's incomplete address index hides an earlier cluster | By reading | [Its entry](bug-fallback-hides-earlier-cluster.md) |
+| A delayed `clear-alarms` clears a later alarm | | The [resume's nonce and age](bug-delayed-resume-lifts-final-stop.md) |
+| A lost disk or an absent group suspends a stop that is not final | | [No rule](bug-lost-disk-undoes-confirmed-stop.md) fixes the first; [the second](bug-stop-misses-absent-group.md) needs a record on the ledger. |
 
-**Seeds.** 20,000 fresh seeds (from 2027600000) pass on the final core. Runs of 10,000 earlier that day had 0 to 4 failures each, which led to the fixes in the bug notes and to the second row above. So rarer causes are likely.
+## Regressions of the fixes
+
+| What | Next step |
+| --- | --- |
+| [`damaged_tail_blocks_all_exports`](bug-damaged-tail-blocks-all-exports.md): exports wait for an executor that is down. | Three synced sources without damage should make a start inherit nothing. Not tried. |
+| [`old_backup_stops_running_quorum`](bug-lost-disk-undoes-confirmed-stop.md) | Ordered stops, in version 9 |
+| `peak.toml` has a [higher p99](bug-fix-costs.md), by 1.7 ms in the one quiet pair. | Trace it. The gateway now copies each backup. |
+
+## Open reports
+
+Most have an expected failure; those marked * have none.
+
+| Kind | Reports | Next step |
+| --- | --- | --- |
+| False refusals under caps | `restart_blocks_losing_claims`, `fragmented_cap_refuses_fitting_transfer` | Build [the modelled rule](cap-rebase.md). First make a landing's charge name every cap of its claims, because a low sum would then exceed the cap. |
+| An unchecked cap | `cap_stays_unchecked` | [Its entry](bug-cap-stays-unchecked.md). The simulator still excuses it. A bare quorum after a crash can also block 1% of a token's cap. |
+| Exports and streams | `export_ends_at_stale_slot`, `subscription_hides_dropped_outcomes`, `subscription_skips_dropped_outcomes`, `cursor_without_document_skips_outcomes`, `filtered_subscription_stays_at_cut_off_executor`, `merged_stream_loses_group_with_one_executor`, `token_stream_stalls_after_partition`*, `latest_skips_outage_refusals`* | |
+| Lost tokens and ids | `token_streams_skip_landing`, `one_crash_stalls_token_streams`, `one_lost_disk_fails_exports`, `read_strips_refusal`, `restart_strips_pending_settlements`, `outage_leaves_intent_without_outcome`, `migration_forgets_pending_intents` | |
+| Alarms | `restored_backups_lose_alarm`, `outage_hides_foreign_landing`, `contradiction_alarm_not_stored`* | |
+| A live quorum lands nothing | `finality_stall_stops_landings`, `missing_block_stops_landings`, `cut_route_drains_record_payer`, `landed_copies_mark_service_down`, `final_dot_is_dropped`, `short_epochs_stop_sending`* | |
+| Clients | `running_bot_ignores_address_change`, `bot_keeps_old_address`, `error_page_disables_discovery`, `dead_group_stops_live_groups`, `other_groups_pin_refuses_intents`, `cold_relay_misses_trigger`*, `silent_seed_delays_connect_twice`*, `sdk_settlement_overtakes_submission`* | |
+| Status | `fee_payer_drains_unreported`*, `status_serves_without_sending`*, the status page* | |
+| Examples and pages | `csv_cell_splits_into_formula`, `keeper_abandons_due_account`*, `rotation_stops_sweeps`*, `watch_change_needs_five_streams`* | |
+| Admission and memory | `settlement_flood_rejects_other_tokens`, `send_limit_ignores_priority`*, `unknown_tables_starve_other_bots`*, `cut_off_executor_exceeds_memory`*; a saturated gateway [uses up to 19% of the ids](overload-on-machines.md#what-failed) | |
+| Random faults at the peak* | Seeds 9001, 9101 and 9103 missed 12,275, 185,015 and 165,964. | [Traced](random-faults-at-peak.md), with prototypes. Limit the terminations first. 99,000 of the last are an error of the checker, whose correction needs a second reader. |
+
+**Seeds.** SEEDTEXT
+
+**Not tried by an independent tester:** the overflow checks of a release build, the second round of fixes for the commands (b2d51b4e) and for Solana's fallbacks, a resume's age at an executor that the stop did not call, the sums of 9d985a29 under crashes,
+and mixed releases on Solana with groups. Of the mutations, only the new and the affected ones were run. `add_omissions` now gives half of its seeds to the fallback's scenario, and the export checker accepts a checkpoint that never advances.
 
 Leads that were not followed:
 
@@ -21,7 +53,7 @@ Leads that were not followed:
 - A theft raises no alarm if a damaged record leaves a quorum [without a witness](bug-repair-loses-request.md); exports then exit with 3. One that is older than the retention can go unreported after a late start. An alarm after the audit's timeout of 30 s can be false.
 - Two forgotten refusals make all exports between them exit with 3.
 - In one history, 8 intents were refused under half of a cap during stalls of the host. Open reservations are the likely cause, which was not shown.
-- With groups, a wiped executor served the other group's rows for 1 to 2 s before its 410. One executor once counted two alarms for one theft. A known id gets 403 after its token's `max_priority` is lowered.
+- With groups, a wiped executor served the other group's rows for 1 to 2 s before its 410. One executor once counted two alarms for one theft.
 - A client's own late resend, or a forwarded call whose token lacks `read`, can get the reason `window_passed`. The API shows a recovering executor's cap with a period in 1970.
 - By reading: the scanner reads the whole log once per inherited landing (`block_scanner.rs`), and a guard in `claims/settlement.rs` relies on no batch being near a cap.
 - No model has the caps' rules for changes, lost disks and replaced units, the cluster document, or closes in batches. The model of spent claims with a disk fault at any time did not end in 500 s.

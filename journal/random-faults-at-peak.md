@@ -70,7 +70,7 @@ After an outage each executor refused up to 61,000 intents per second, while its
 In all four unchanged runs of `restart-without-margin.toml`, the members then removed the overloaded us-east-1; with a limit they never did.
 
 The prototypes are: *limit N*, which holds the small budget for 100 ms and divides it by N; *slices*, which lists 32 intents per shard and pass and sends them at once; *late wake*, which passes expired intents through the termination queue
-after a change of the view; and *epoch wait*, which requests no copy from a peer with a newer epoch.
+after a change of the view; and *epoch wait*, which requests no copy from a peer with a newer epoch. [The patch](random-faults-at-peak.patch) has them and the counters, and applies to 009eef94.
 
 | Prototype | 9103 from 94 or 95 s | `restart-without-margin.toml` |
 | --- | --- | --- |
