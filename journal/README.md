@@ -145,6 +145,9 @@ Each note has the cause of a bug, its fix and its test. Many of the rules that t
 
 ### Found in 0.5.0 and after it
 
+- [One wrong height from a shared fallback stopped three block scanners until a restart](bug-fallback-height-hangs-cold-start.md)
+- [A slow shared fallback held three block scanners after their own nodes worked again](bug-slow-fallback-blocks-scanner.md)
+- [A slow first node made an ingress reject strategies beside a healthy second own node](bug-slow-first-node-defeats-second.md)
 - [`quorate apply` took a healthy cluster down](bug-apply-removes-quorum.md)
 - [Three backups pass a document's marker beside peers that were paused](bug-backups-skip-marker-beside-paused-peers.md)
 - [Three backups vote on unread blocks beside active peers that are behind](bug-backups-trust-lagging-active-peer.md)

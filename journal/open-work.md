@@ -21,6 +21,7 @@ What is unfinished, worst first. [Known issues](../docs/known-issues.md) has the
 | --- | --- |
 | [`damaged_tail_blocks_all_exports`](bug-damaged-tail-blocks-all-exports.md): exports wait for an executor that is down. | Three synced sources without damage should make a start inherit nothing. Not tried. |
 | [`old_backup_stops_running_quorum`](bug-lost-disk-undoes-confirmed-stop.md) | Ordered stops, in version 9 |
+| [`slow_first_node_defeats_second`](bug-slow-first-node-defeats-second.md), in part: short windows get `stale_feed`. It has no expected failure. | Ignoring that node would let a default pin precede its block. |
 | `peak.toml` has a [higher p99](bug-fix-costs.md), by 1.7 ms in the one quiet pair. | Trace it. The gateway now copies each backup. |
 
 ## Open reports
