@@ -145,6 +145,7 @@ Each note has the cause of a bug, its fix and its test. Many of the rules that t
 
 ### Found in 0.5.0 and after it
 
+- [Lost markers hold up a cold start of current disks (open)](bug-lost-marker-blocks-cold-start.md)
 - [One wrong height from a shared fallback stopped three block scanners until a restart](bug-fallback-height-hangs-cold-start.md)
 - [A slow shared fallback held three block scanners after their own nodes worked again](bug-slow-fallback-blocks-scanner.md)
 - [A slow first node made an ingress reject strategies beside a healthy second own node](bug-slow-first-node-defeats-second.md)

@@ -22,6 +22,7 @@ What is unfinished, worst first. [Known issues](../docs/known-issues.md) has the
 | [`damaged_tail_blocks_all_exports`](bug-damaged-tail-blocks-all-exports.md): exports wait for an executor that is down. | Three synced sources without damage should make a start inherit nothing. Not tried. |
 | [`old_backup_stops_running_quorum`](bug-lost-disk-undoes-confirmed-stop.md) | Ordered stops, in version 9 |
 | [`slow_first_node_defeats_second`](bug-slow-first-node-defeats-second.md), in part: short windows get `stale_feed`. It has no expected failure. | Ignoring that node would let a default pin precede its block. |
+| [`lost_marker_blocks_cold_start`](bug-lost-marker-blocks-cold-start.md): three current disks wait for a fourth executor. It has no expected failure. | Ignore a marked incarnation that precedes the disk's first one. Not tried. |
 | `peak.toml` has a [higher p99](bug-fix-costs.md), by 1.7 ms in the one quiet pair. | Trace it. The gateway now copies each backup. |
 
 ## Open reports
@@ -42,7 +43,9 @@ Most have an expected failure; those marked * have none.
 | Admission and memory | `settlement_flood_rejects_other_tokens`, `send_limit_ignores_priority`*, `unknown_tables_starve_other_bots`*, `cut_off_executor_exceeds_memory`*; a saturated gateway [uses up to 19% of the ids](overload-on-machines.md#what-failed) | |
 | Random faults at the peak* | Seeds 9001, 9101 and 9103 missed 12,275, 185,015 and 165,964. | [Traced](random-faults-at-peak.md), with prototypes. Limit the terminations first. 99,000 of the last are an error of the checker, whose correction needs a second reader. |
 
-**Seeds.** SEEDTEXT
+**Seeds.** Of 10,000 fresh seeds from 2027900000 on 302793f7, none violates safety, and 2027904736 fails the last probe. Of 10,000 from 2027800000 on 5f08bb83, two fail:
+2027804410's probe gets `cap_unchecked` for 0.5 s after a restart and then `stale_pin`, and in 2027807857 five executors keep `has_lost_request` although two have the request. None of the three is fixed or has an expected failure,
+and whether 0.5.0 has their causes is unknown.
 
 **Not tried by an independent tester:** the overflow checks of a release build, the second round of fixes for the commands (b2d51b4e) and for Solana's fallbacks, a resume's age at an executor that the stop did not call, the sums of 9d985a29 under crashes,
 and mixed releases on Solana with groups. Of the mutations, only the new and the affected ones were run. `add_omissions` now gives half of its seeds to the fallback's scenario, and the export checker accepts a checkpoint that never advances.
